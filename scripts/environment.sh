@@ -39,8 +39,9 @@ unpack_debian_program() {
 
 # Builds the binary and the C library, and puts their directory, $binary_directory, on PATH.
 # With `--examples`, Cargo resolves features as for the tests, so it reuses what they have compiled.
+# With $CBB_BUILD_TESTS, it also builds the Rust tests.
 build_workspace() {
-  cargo build --locked --workspace --lib --bins --examples
+  cargo build --locked --workspace --lib --bins --examples ${CBB_BUILD_TESTS:+--tests}
   binary_directory=$(realpath "${CARGO_TARGET_DIR:-target}/debug")
   PATH="$binary_directory:$PATH"
 }

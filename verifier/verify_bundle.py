@@ -45,6 +45,7 @@ MAX_U64 = 2**64 - 1
 DELAY_UNIT_NS = 2 * 10**6
 MIB = 2**20
 SEALED, AFTER_REVOCATION, UNSEALED = 0, 1, 2
+DEFERRED = 128
 LATE_WITNESS_NS = 60 * 10**9
 HEADINGS = {
     "proven": "Proven",
@@ -301,7 +302,7 @@ class Entry:
     wall_time: int
     hlc: int
     durable_count: int
-    flags: int  # The sum of 1 (urgent), 2 (retained) and 4 (observed).
+    flags: int  # The sum of 1 (urgent), 2 (retained), 4 (observed) and 128 (deferred).
     delay: int  # In units of DELAY_UNIT_NS.
     type: str
     zone: str
@@ -309,7 +310,7 @@ class Entry:
     pose: tuple[int, ...] | None  # x, y and heading.
     subjects: list[str]
     citations: list[Citation]
-    payload: bytes | None  # None if it is redacted.
+    payload: bytes | None  # None if it is redacted, or deferred and absent.
     payload_digest: bytes
     hash: bytes = b""
     # The remaining fields are conclusions from the whole bundle.
@@ -495,7 +496,7 @@ def read_entries(
         return rows.read_reference(names, rows.read_name)
 
     for sequence in sequences:
-        flags = rows.read_varint(0x1FFFFF)
+        flags = rows.read_varint(0x3FFFFF)
         entry_type = read_name_reference()
         elapsed = rows.read_zigzag()
         monotonic_time = (monotonic_time + elapsed) % 2**64
@@ -540,8 +541,8 @@ def read_entries(
             wall_time=wall_time,
             hlc=hlc,
             durable_count=durable_count,
-            flags=(flags >> 8) & 7,
-            delay=flags >> 13,
+            flags=(flags >> 8) & 7 | (DEFERRED if flags & 0x200000 else 0),
+            delay=(flags >> 13) & 0xFF,
             type=entry_type,
             zone=zone,
             source=source,
@@ -679,6 +680,7 @@ class Export(JsonObject):
 class Claims(JsonObject):
     covered: list[str]
     incomplete: list[tuple[str, str]]
+    suspended: list[str] = []
     selected: list[str]
     event_count: U64 | None = None
 
@@ -780,6 +782,7 @@ class Header(JsonObject):
     omitted_targets: dict[Bytes32, list[U64]] = {}
     attested_holes: dict[str, list[Hole]] = {}
     unknown_types: list[str] = []
+    unreadable_payload_robots: list[str] = []
     path: list[PathStep]
 
 
@@ -807,6 +810,12 @@ class FixedLocation(JsonObject):
     point: tuple[I64, I64] | None
 
 
+class ServiceChange(JsonObject):
+    since: I64
+    is_suspended: bool
+    changed_by: str
+
+
 class RobotRecord(JsonObject):
     name: str
     placements: list[Placement]
@@ -814,6 +823,7 @@ class RobotRecord(JsonObject):
     chains: list[ChainRecord]
     defects: list[Defect]
     fixed_locations: list[FixedLocation] = []
+    service_changes: list[ServiceChange] = []
     enrolled_chains: list[Bytes32] = []
     expired_payloads: list[tuple[Bytes32, U64, U64]] = []
     expired_spans: list[tuple[Bytes32, U64, I64, I64]] = []
@@ -878,7 +888,7 @@ class Roster(JsonObject):
 
 # ---- Bundle format, 1: file ----------------------------------------------------------------------
 
-SEGMENTS, REGISTRY, LOG_PROOFS, MANIFEST, EXCERPTS, PART = 1, 2, 3, 4, 5, 6
+SEGMENTS, REGISTRY, LOG_PROOFS, MANIFEST, EXCERPTS, PART, PAYLOADS = 1, 2, 3, 4, 5, 6, 7
 
 
 class Section(NamedTuple):
@@ -908,6 +918,12 @@ class Robot:
     is_final: bool = False
     is_accountable: bool = False
     missing_spans: list[MissingSpan] = field(default_factory=list)
+    incomplete_spans: list[MissingSpan] = field(default_factory=list)
+    suspended_spans: list[tuple[Interval, ServiceChange]] = field(default_factory=list)
+
+    @property
+    def is_suspended(self) -> bool:
+        return bool(self.suspended_spans) and not self.incomplete_spans
 
     def get_standalone_seals(self) -> list[Seal]:
         return self.presence_seals + self.reference_seals
@@ -934,9 +950,9 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
         require(sections[-1].body and len(sections) <= 2**22, "too many sections, or an empty one")
     kinds = [section.kind for section in sections]
     part_count = kinds.count(PART) if data[11] > 1 else 0
+    inner_kinds = {SEGMENTS, EXCERPTS} | ({PAYLOADS} if data[11] > 3 else set())
     require(
-        kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST]
-        and set(kinds[part_count:-3]) <= {SEGMENTS, EXCERPTS},
+        kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST] and set(kinds[part_count:-3]) <= inner_kinds,
         "sections are missing or out of order",
     )
     reader = Reader(sections.pop().body)
@@ -976,7 +992,10 @@ def load_robot(state: RobotState, header: Header) -> Robot:
     is_valid = is_valid and (header.version >= 4 or not version_4_ranges)
     is_valid = is_valid and (header.version >= 4 or not state.record.lost_spans)
     is_valid = is_valid and (header.version >= 4 or not state.record.preceding_ranges)
+    is_valid = is_valid and (header.version >= 4 or not state.record.service_changes)
     require(is_valid, f"robot {state.record.name!r} has the fields of another version")
+    is_sorted = all(a.since <= b.since for a, b in pairwise(state.record.service_changes))
+    require(is_sorted, f"the service_changes of robot {state.record.name!r} are out of order")
 
     def verify_standalone_seal(text: str) -> Seal:
         require(state.record.chains, f"robot {state.record.name!r} has a seal but no chain")
@@ -1073,7 +1092,7 @@ def load_robots(registry: Registry, sections: list[Section]) -> list[Robot]:
     require(len({robot.record.name for robot in robots}) == len(robots), "a robot is listed twice")
     require(len(set(chain_ids)) == len(chain_ids), "a chain is listed twice")
     load_parts(registry, robots, [body for kind, body in sections if kind == PART])
-    for kind, body in (section for section in sections if section.kind != PART):
+    for kind, body in (section for section in sections if section.kind in (SEGMENTS, EXCERPTS)):
         reader = Reader(body if kind == SEGMENTS else decompress_block(body))
         robot = robots[reader.read_varint(len(robots) - 1)]
         record, header = robot.record, registry.header
@@ -1611,7 +1630,16 @@ def get_service_windows(robot: Robot, header: Header) -> list[Interval]:
         for entry in (branch.entries[-1] for branch in robot.branches)
         if entry.time.latest >= max(retired_at, window.earliest)
     ]
-    start = MIN if is_early else MAX
+    late_starts = [
+        saturate_time(
+            (entry.time.latest if entry.time.earliest == MIN else entry.time.earliest)
+            - entry.get_delay_ns()
+        )
+        for branch in robot.branches
+        for entry in branch.entries
+        if header.version >= 4 and entry.delay and entry.get_event_time().overlaps(window)
+    ]
+    start = MIN if is_early else min(late_starts, default=MAX)
     return get_site_windows(robot.record, header.selection, start, max(ends, default=MIN))
 
 
@@ -2660,6 +2688,56 @@ def assess_robot(robot: Robot, header: Header) -> None:
             robot.missing_spans += [MissingSpan(window, reason) for window in site_windows]
         if header.version > 1:
             robot.missing_spans = join_spans(robot, site_windows)
+        split_missing_spans(robot)
+        if robot.is_suspended and not any(
+            entry.get_event_time().overlaps(header.selection.window)
+            for entry in robot.entries.values()
+        ):
+            robot.is_unlocated = False
+
+
+def bound_last_start(robot: Robot) -> int | None:
+    """Return the last start of a robot that is switched off, and None for any other robot."""
+    if not robot.state.is_available or robot.presence_seals:
+        return None
+    if not robot.ordered_chains:
+        return MIN
+    chain = robot.ordered_chains[-1]
+    trunk = next(iter(get_sealed_branches(robot, chain.id)), None)
+    reasons = {defect.reason for defect in robot.record.defects if defect.chain == chain.id}
+    if reasons & {"fork", "not_sealed"} or (reasons and not trunk):
+        return None
+    for branch in (branch for branch in robot.branches if branch is not trunk):
+        end = branch.entries[-1]
+        if branch.chain != chain.id:
+            if end.time.earliest > chain.registered_at:
+                return None
+        elif (
+            branch.entry_class != UNSEALED or not trunk or end.sequence > trunk.entries[-1].sequence
+        ):
+            return None
+    if not trunk or (last := trunk.entries[-1]).boot == 0:
+        return chain.registered_at
+    first = next(entry for entry in trunk.entries if entry.boot == last.boot)
+    return max(first.time.latest, chain.registered_at) if last.type == "cbb.shutdown" else None
+
+
+def split_missing_spans(robot: Robot) -> None:
+    """Divide the robot's missing spans into incomplete ones and suspended ones."""
+    changes, last_start = robot.record.service_changes, bound_last_start(robot)
+    ends = [max(change.since - 1, MIN) for change in changes[1:]] + [MAX]
+    for (start, end), reason in sorted(robot.missing_spans, key=get_span_order):
+        for change, change_end in zip(changes, ends, strict=False):
+            part = Interval(max(start, change.since), min(end, change_end))
+            applies = change.is_suspended and last_start is not None and last_start <= change.since
+            if applies and reason == "not_sealed" and part.earliest <= part.latest:
+                if start < part.earliest:
+                    earlier = Interval(start, part.earliest - 1)
+                    robot.incomplete_spans.append(MissingSpan(earlier, reason))
+                robot.suspended_spans.append((part, change))
+                start = part.latest + 1
+        if start <= end:
+            robot.incomplete_spans.append(MissingSpan(Interval(start, end), reason))
 
 
 def join_spans(robot: Robot, site_windows: list[Interval]) -> list[MissingSpan]:
@@ -2830,6 +2908,22 @@ def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header
     return "pending" if is_absence_known else "unchecked"
 
 
+def attach_deferred_payloads(sections: list[Section], robots: list[Robot]) -> None:
+    entries: dict[bytes, list[Entry]] = {}
+    for entry in (entry for robot in robots for entry in robot.entries.values()):
+        if entry.flags & DEFERRED and entry.payload is None:
+            entries.setdefault(entry.payload_digest, []).append(entry)
+    for body in (body for kind, body in sections if kind == PAYLOADS):
+        reader = Reader(decompress_block(body))
+        while not reader.is_at_end():
+            salt = reader.read_bytes(16)
+            payload = reader.read_bytes(reader.read_varint(8 * MIB))
+            digest = hash_bytes(b"\x11", salt, payload)
+            require(digest in entries, f"no entry has the deferred payload {digest.hex()}")
+            for entry in entries[digest]:
+                entry.payload = payload
+
+
 def check_listing(
     robots: list[Robot], result: set[Entry], context: set[Entry], manifest: Manifest, version: int
 ) -> None:
@@ -2840,16 +2934,19 @@ def check_listing(
             require(not robot.is_accountable, f"robot {name!r} needs segments, not excerpts")
             require(context.issuperset(robot.entries.values()), f"uncited excerpt of {name!r}")
         for entry in robot.entries.values():
-            if entry.payload is None and (entry in result or entry in context):
+            is_redacted = entry.payload is None and not entry.flags & DEFERRED
+            if is_redacted and (entry in result or entry in context):
                 is_declared = entry.type in redaction.types or name in redaction.robots
                 require(is_declared, f"undeclared redaction of entry {entry.sequence} of {name!r}")
     stated = [robot for robot in robots if not robot.is_coverage_withdrawn]
-    incomplete = {(r.record.name, span.reason) for r in stated for span in r.missing_spans}
+    incomplete = {(r.record.name, span.reason) for r in stated for span in r.incomplete_spans}
     incomplete = {pair for pair in incomplete if version > 1 or pair[1] != "time_unknown"}
     candidates = {robot.record.name for robot in robots if robot.is_candidate}
+    suspended = {robot.record.name for robot in robots if robot.is_suspended}
     shown = Claims(
-        covered=sorted(candidates - {name for name, _ in incomplete}),
+        covered=sorted(candidates - suspended - {name for name, _ in incomplete}),
         incomplete=sorted(incomplete),
+        suspended=sorted(suspended),
         selected=sorted(robot.record.name for robot in robots if robot.is_selected),
         event_count=None if manifest.claims.event_count is None else len(result),
     )
@@ -3339,6 +3436,13 @@ def check_roster(roster: Roster, time: int, robots: list[Robot], header: Header)
             and all(location.since >= min(selection.end, time) for location in added),
             f"the fixed locations {message}",
         )
+        changes = logged.service_changes if logged else record.service_changes
+        added_changes = record.service_changes[len(changes) :]
+        require(
+            record.service_changes == changes + added_changes
+            and all(change.since >= min(selection.end, time) for change in added_changes),
+            f"the suspensions {message}",
+        )
         for chain in record.chains:
             require(chain_owners.get(chain.id, record.name) == record.name, f"the chains {message}")
         if logged:
@@ -3568,6 +3672,18 @@ class Report:
         is_revoked = is_revoked and not precedes_revocation(self.robots[index], entry)
         return AFTER_REVOCATION if is_revoked and entry.entry_class == SEALED else entry.entry_class
 
+    def is_payload_deferred(self, robot_name: str, entry: Entry) -> bool:
+        """Return whether a deferred payload is absent, and neither redacted nor expired."""
+        if entry.payload is not None or not entry.flags & DEFERRED:
+            return False
+        redaction = self.manifest.export.redaction
+        record = next(robot.record for robot in self.robots if robot.record.name == robot_name)
+        has_expired = any(
+            chain == entry.chain and first <= entry.sequence <= last
+            for chain, first, last in record.expired_payloads
+        )
+        return not (has_expired or entry.type in redaction.types or robot_name in redaction.robots)
+
     def get_events(self) -> list[tuple[str, Entry]]:
         """Return the result and the context by robot and sequence, which is not a causal order."""
         return [
@@ -3593,6 +3709,7 @@ def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
     require(not (header.path and has_site), "a path proof cannot also select a site")
     result, context = list_events(robots, header)
     check_listing(robots, result, context, manifest, header.version)
+    attach_deferred_payloads(robot_sections, robots)
     log_status = check_log(log_section, robots, header, manifest.export, trust_root.log)
     return Report(manifest, header, robots, result, context, *log_status)
 
@@ -3611,6 +3728,7 @@ def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, o
         "latest": entry.get_listed_time().latest,
         "time_basis": entry.own_time_basis or entry.time_basis,
         "cited_hashes": [citation.token.hash.hex() for citation in entry.citations],
+        "payload_deferred": report.is_payload_deferred(robot_name, entry),
         "payload_base64": None if payload is None else base64.b64encode(payload).decode(),
     }
 
@@ -3630,8 +3748,9 @@ def build_json_report(report: Report) -> dict[str, Any]:
         "incomplete": [
             {"robot": robot.record.name, "reason": reason, "from": span.earliest, "to": span.latest}
             for robot in report.robots
-            for span, reason in sorted(robot.missing_spans, key=get_span_order)
+            for span, reason in sorted(robot.incomplete_spans, key=get_span_order)
         ],
+        "suspended": report.manifest.claims.suspended,
         "roster_witnessed_at": report.roster_witness_time,
         "witnesses": [{"name": k.name, "reads_leaves": k.reads_leaves} for k in report.cosigners],
         **{
@@ -3740,7 +3859,11 @@ def describe_events(report: Report) -> Iterator[Statement]:
     yield from state_count("attested", "matched_citations", citations["inferred"], text)
 
     text = "Payloads that the exporter withheld"
-    yield from state_count("missing", "redacted", sum(e.payload is None for _, e in events), text)
+    deferred_count = sum(report.is_payload_deferred(name, entry) for name, entry in events)
+    redacted_count = sum(e.payload is None for _, e in events) - deferred_count
+    yield from state_count("missing", "redacted", redacted_count, text)
+    text = "Payloads that their robot deferred, and that the bundle lacks"
+    yield from state_count("missing", "deferred", deferred_count, text)
     text = "Citations of events that the recorder had not received"
     yield from state_count("missing", "pending_citations", citations["pending"], text)
     text = "Citations of events that retention has deleted"
@@ -3795,11 +3918,17 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
     if not report.header.is_fork_absence_confirmed:
         text = "Too few replicas answered to rule out an unknown fork."
         yield Statement("missing", "forks_unconfirmed", text)
-    if any(robot.missing_spans for robot in report.robots):
+    for robot in report.robots:
+        for part, change in robot.suspended_spans:
+            start, end, since = map(format_time, (*part, change.since))
+            text = f"{robot.record.name} is not covered from {start} to {end}: {change.changed_by} "
+            text += f"suspended it at {since}, and no signature shows that it was off."
+            yield Statement("attested", "suspended", text)
+    if any(robot.incomplete_spans for robot in report.robots):
         text = "Each missing span is missing for the stated reason."
         yield Statement("attested", "reasons", text)
     for robot in report.robots:
-        for span in sorted(robot.missing_spans, key=get_span_order):
+        for span in sorted(robot.incomplete_spans, key=get_span_order):
             start, end = map(format_time, span.interval)
             text = f"{robot.record.name} is incomplete from {start} to {end} ({span.reason})."
             yield Statement("missing", "incomplete", text)

@@ -36,7 +36,7 @@ RUN_COUNT = 3
 BULK_WARM_UP_COUNT = 4
 # The peers get the events since this long before the run, which is a third of a storm.
 HISTORY_S = {"storm": 900, "steady": 5}
-# The best settings of those in journal/peers.md.
+# The best settings of those in journal/measurements/peers.md.
 KAFKA_OPTIONS = {
     "storm": KafkaOptions(0, "zstd", 6, (Durability.ALL,), {}),
     "steady": KafkaOptions(

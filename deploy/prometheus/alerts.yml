@@ -98,6 +98,14 @@ groups:
           summary: "A witness or the timestamp authority is unreachable, or refuses the log."
           runbook: a-witness-fails
 
+      - alert: CbbJobFailing
+        expr: cbb_failing_jobs{kind!="any"} > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The background job {{ $labels.kind }} of {{ $labels.instance }} keeps failing, or does not end."
+          runbook: a-background-job-fails
+
       - alert: CbbRolledBack
         expr: max(cbb_control_rolled_back) > 0
         labels: { severity: critical }
@@ -106,12 +114,20 @@ groups:
           runbook: the-cluster-was-rolled-back
 
       - alert: CbbSiteOffline
-        expr: max by (site) (cbb_cluster_offline_robots / cbb_cluster_robots) > 0.5
+        expr: max by (site) (cbb_cluster_offline_robots / cbb_cluster_robots) > 0.5 and max by (site) (cbb_cluster_offline_robots) >= 3
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "Most robots of {{ $labels.site }} are offline and filling their spools."
           runbook: robots-are-offline
+
+      - alert: CbbRobotsStalled
+        expr: max by (site) (cbb_cluster_stalled_robots) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Robots of {{ $labels.site }} are connected, but nothing of them is saved."
+          runbook: a-connected-robot-saves-nothing
 
       - alert: CbbNewFinding
         expr: max by (kind) (cbb_cluster_findings) unless max by (kind) (cbb_cluster_findings) == max by (kind) (last_over_time(cbb_cluster_findings[1d] offset 1h))

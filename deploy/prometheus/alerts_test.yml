@@ -93,11 +93,25 @@ tests:
           - labels: 'ALERTS{alertname="CbbWitnessFailing", alertstate="firing", severity="critical"}'
             value: 1
 
+  - name: a site alerts when a connected robot saves nothing
+    interval: 1m
+    input_series:
+      - { series: 'cbb_cluster_stalled_robots{site="plant"}', values: 1x5 }
+      - { series: 'cbb_cluster_stalled_robots{site="depot"}', values: 0x5 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 3m
+        exp_samples:
+          - labels: 'ALERTS{alertname="CbbRobotsStalled", alertstate="firing", severity="warning", site="plant"}'
+            value: 1
+
   - name: a site alerts when most of its robots stay offline
     interval: 1m
     input_series:
       - { series: 'cbb_cluster_robots{site="plant"}', values: 906x20 }
       - { series: 'cbb_cluster_offline_robots{site="plant"}', values: 905x20 }
+      - { series: 'cbb_cluster_robots{site="lab"}', values: 2x20 }
+      - { series: 'cbb_cluster_offline_robots{site="lab"}', values: 2x20 }
       - { series: 'cbb_cluster_robots{site="depot"}', values: 100x20 }
       - { series: 'cbb_cluster_offline_robots{site="depot"}', values: 50x20 }
     promql_expr_test:

@@ -5,7 +5,7 @@
 use cbb_api::ClientConfig;
 use cbb_api::window::{format_time, parse_window};
 use cbb_fuzz::{join_parts, split_text_parts};
-use cbb_query::{EventFilter, EventReference, FieldTally};
+use cbb_query::{EventFilter, EventReference, FieldStatistics};
 
 fn list_seeds() -> Vec<Vec<u8>> {
     vec![
@@ -26,7 +26,7 @@ fn check_input(input: &[u8]) -> Option<()> {
         }
         [condition, payload] => {
             let filter = EventFilter { fields: vec![condition.parse().ok()?], ..EventFilter::default() };
-            filter.matches_payload("", payload.as_bytes(), &mut FieldTally::default()).then_some(())
+            filter.match_payload("", payload.as_bytes(), &Default::default(), &mut FieldStatistics::default()).map(drop)
         }
         [text] => {
             _ = ClientConfig::from_invitation(text);

@@ -20,6 +20,7 @@ from promise_check.run import (
     record_history,
 )
 from promise_check.system.network import UNSHARE_COMMAND
+from promise_check.workload.features import FEATURES
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,7 +33,11 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--robots", type=int, default=12, help="robots that run at once")
     run.add_argument("--rate", type=float, default=25, help="events per second of each robot")
     run.add_argument("--duration", type=float, default=60, help="seconds in which faults start")
-    run.add_argument("--faults", nargs="+", choices=FAULTS, help="default: all")
+    run.add_argument("--faults", nargs="+", choices=FAULTS, help="default: the usual ones")
+    run.add_argument(
+        "--all-faults", action="store_true", help="add faults of the leader, and imports"
+    )
+    run.add_argument("--features", nargs="+", choices=FEATURES, default=[], help="more workloads")
     run.add_argument("--key-rotation", action="store_true", help="robots rotate their keys")
     run.add_argument("--archive", action="store_true", help="archive to a directory every 3 s")
     run.add_argument("--retention", action="store_true", help="end with holds and retention")
@@ -61,19 +66,35 @@ def parse_arguments() -> argparse.Namespace:
             "--time-limits", action="store_true", help="also require findings within 5 s"
         )
         command.add_argument(
+            "--require-effects",
+            action="store_true",
+            help="also require that each kind of fault had an observed effect",
+        )
+        command.add_argument(
             "--examples", type=int, default=3, help="violations to print for each checker"
         )
     arguments = parser.parse_args()
     if getattr(arguments, "cluster", None):
-        for name in ("faults", "archive", "retention", "small_limits", "query_memory_mib"):
+        for name in (
+            "faults",
+            "all_faults",
+            "archive",
+            "retention",
+            "small_limits",
+            "query_memory_mib",
+        ):
             if getattr(arguments, name):
                 parser.error(f"--cluster excludes --{name.replace('_', '-')}")
+    if "import_only_copy" in (getattr(arguments, "faults", None) or ()) and arguments.nodes < 5:
+        parser.error("import_only_copy requires --nodes 5")
     return arguments
 
 
 def check_directory(directory: Path, arguments: argparse.Namespace) -> int:
     history = History(read_history(directory / HISTORY_FILE_NAME))
-    violations = find_violations(history, has_time_limits=arguments.time_limits)
+    violations = find_violations(
+        history, has_time_limits=arguments.time_limits, requires_effects=arguments.require_effects
+    )
     print_report(history, violations, arguments.examples)
     return 1 if violations else 0
 
@@ -96,7 +117,13 @@ def main() -> int:
         robot_count=arguments.robots,
         events_per_second=arguments.rate,
         duration_seconds=arguments.duration,
-        faults=arguments.faults or list_fault_kinds(has_archive=arguments.archive),
+        faults=arguments.faults
+        or list_fault_kinds(
+            has_archive=arguments.archive,
+            has_optional_faults=arguments.all_faults,
+            node_count=arguments.nodes,
+        ),
+        features=arguments.features,
         has_archive=arguments.archive,
         has_key_rotation=arguments.key_rotation,
         has_retention=arguments.retention,

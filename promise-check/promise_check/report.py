@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from promise_check.checkers.faults import sum_effects
 from promise_check.checkers.violation import Violation
 from promise_check.history.records import BundleContents, NodeFault
 from promise_check.history.times import format_time
@@ -13,7 +14,10 @@ def print_report(
 ) -> None:
     record_counts = Counter(type(record).__name__ for record in history.records)
     print("records:", *(f"{name}={count}" for name, count in sorted(record_counts.items())))
-    print("faults:", *(fault.kind for fault in history.get_records(NodeFault)))
+    fault_counts = Counter(fault.kind for fault in history.get_records(NodeFault))
+    for kind, effects in sum_effects(history).items():
+        counts = (f"{name}={count}" for name, count in sorted(effects.items()))
+        print(f"fault {kind} x{fault_counts[kind]}:", *counts)
     bundles = [bundle for bundle in history.get_records(BundleContents) if bundle.part_count]
     print(f"bundles with parts: {len(bundles)}")
     for checker_name, checker_violations in violations.items():

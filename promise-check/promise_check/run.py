@@ -1,5 +1,6 @@
 """One run: start or join a cluster, record a history under faults, and read the final state."""
 
+import json
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,7 @@ from promise_check.system.witness import Witness
 from promise_check.workload.access import create_revoked_user, read_audit_log
 from promise_check.workload.clients import Client, create_robot_clients, create_user_clients
 from promise_check.workload.exporter import Exporter
+from promise_check.workload.features import FeatureWorkloads
 from promise_check.workload.fleet import SITES, Fleet, format_site_map
 from promise_check.workload.investigator import read_findings, run_query
 from promise_check.workload.retention import RetentionScenario
@@ -31,6 +33,8 @@ from promise_check.workload.user import User
 HISTORY_FILE_NAME = "history.jsonl"
 # Longer than the 5 s within which a defect must be reported.
 FINAL_READ_DELAY_SECONDS = 6
+# About the number of collisions in a run with cases. A trigger opens 25 cases at each site.
+COLLISION_COUNT = 40
 
 
 @dataclass(frozen=True)
@@ -43,6 +47,7 @@ class RunSettings:
     events_per_second: float
     duration_seconds: float
     faults: Sequence[str]
+    features: Sequence[str]
     has_archive: bool
     has_key_rotation: bool
     has_retention: bool
@@ -55,10 +60,12 @@ class _Workload:
     """The clients that remain for the final reads."""
 
     started: int
+    trust_root: Path
     witness: Witness
     fleet: Fleet
     final_user: User
     exporter: Exporter
+    features: FeatureWorkloads
 
 
 def record_history(settings: RunSettings) -> None:
@@ -72,6 +79,10 @@ def record_history(settings: RunSettings) -> None:
         node_settings = SMALL_LIMITS if settings.has_small_limits else ""
         if settings.query_memory_mib:
             node_settings += f"\n[query]\nmemory_mib = {settings.query_memory_mib}\n"
+        if "cases" in settings.features:
+            mirror = directory / "mirror"
+            mirror.mkdir()
+            node_settings += f"\n[archive.mirror]\ndirectory = {json.dumps(str(mirror))}\n"
         cluster = Cluster(context, node_settings, archive)
         _run_client(context, lambda: _run_workload(context, cluster, settings))
         for node in cluster.nodes + cluster.removed_nodes:
@@ -126,11 +137,15 @@ def _run_clients(
         cluster.run_as_administrator("site", "create", site, "--map", map_file)
     witness = Witness(context, cluster, witness_host)
     fleet = Fleet(settings.events_per_second)
+    if "cases" in settings.features:
+        event_count = settings.robot_count * settings.events_per_second * settings.duration_seconds
+        fleet.collision_probability = COLLISION_COUNT / event_count
+    features = FeatureWorkloads(context, cluster, fleet, settings.features)
     final_user = User(context, cluster, "final", "administrator")
     exporter = Exporter(context, User(context, cluster, "export", "investigator"))
     scenarios = HONEST_SCENARIOS + (KEY_ROTATION_SCENARIOS if settings.has_key_rotation else ())
     clients = create_robot_clients(context, cluster, fleet, settings.robot_count, scenarios)
-    clients += create_user_clients(context, cluster, fleet, exporter)
+    clients += create_user_clients(context, cluster, fleet, exporter) + features.clients
     cluster.wait_until_recovered()
 
     def run_faults_once_recording() -> None:
@@ -143,7 +158,7 @@ def _run_clients(
 
     time.sleep(FINAL_READ_DELAY_SECONDS)
     cluster.wait_until_recovered()
-    return _Workload(started, witness, fleet, final_user, exporter)
+    return _Workload(started, cluster.trust_root, witness, fleet, final_user, exporter, features)
 
 
 def _read_final_answers(context: Context, workload: _Workload) -> list[Selection]:
@@ -152,6 +167,7 @@ def _read_final_answers(context: Context, workload: _Workload) -> list[Selection
         context.history.append(run_query(workload.final_user, selection, is_final=True))
         for record in workload.exporter.export_selection(selection, workload.witness.trust_root):
             context.history.append(record)
+    workload.features.read_final_state(workload.trust_root)
     return selections
 
 

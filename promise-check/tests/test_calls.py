@@ -88,7 +88,7 @@ def test_accepts_an_audit_gap_only_for_an_unobserved_lost_node(
     assert AUDIT.log is not None
     problem = (
         f"{node} was unreachable and then left the cluster, so its entries "
-        f"from 1970-01-01T00:00:34Z to 1970-01-01T00:00:{end_second}Z may be missing"
+        f"from 1970-01-01T00:00:34Z to 1970-01-02T00:00:{end_second}Z may be missing"
     )
     log = replace(AUDIT.log, problems=(problem,))
     assert (

@@ -49,6 +49,8 @@ def test_injects_disk_error(shim, data_file, setting):
     shim.set_faults(**{setting: errno.EIO})
     result = run_python(shim, data_file, "os.write(fd, b'x'); os.fsync(fd)")
     assert f"[Errno {errno.EIO}]" in result.stderr
+    counts = {name: count for name, count in shim.count_effects().items() if count}
+    assert counts == {{"sync_errno": "failed_syncs", "write_errno": "failed_writes"}[setting]: 1}
 
 
 def test_shifts_wall_clock(shim, data_file):
@@ -116,3 +118,29 @@ def test_power_loss_reaches_cbb(shim, run_cbb, tmp_path):
     run_cbb("agent --stdio --robot-dir cart --drain-timeout 1", events=[{"type": "a"}], check=False)
     run_cbb("cluster stop --data-dir cluster")
     assert shim.drop_unsynced_writes(tmp_path / "cluster", Mock(choice=lambda _: 0)) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K35 in docs/known-issues.md")
+def test_known_issue_late_event_at_its_watermark_is_a_violation(shim, run_cbb, tmp_path):
+    start_cluster(run_cbb, shim)
+    arguments = ["cbb", "agent", "--stdio", "--robot-dir", tmp_path / "cart"]
+    with subprocess.Popen(
+        arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as agent:
+
+        def send_request(**request):
+            print(json.dumps(request), file=agent.stdin, flush=True)
+            next(line for line in agent.stdout if "saved" not in json.loads(line))
+
+        send_request(command="flush")
+        send_request(command="register_source", name="s", max_age_ms=30_000, timeout_ms=30_000)
+        time.sleep(1)
+        event_time = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+        send_request(command="advance_watermark", time_ns=event_time)
+        # The event's age, of which the agent adds a tenth to its bounds.
+        time.sleep(3)
+        send_request(type="a", earliest_ns=event_time)
+        send_request(command="close_source")
+        agent.communicate()
+    selection = "--site plant --from 2020-01-01T00:00:00Z --to 2100-01-01T00:00:00Z"
+    assert json.loads(run_cbb(f"query {selection} --format json").stdout)["findings"] == []

@@ -57,6 +57,7 @@ def test_reaches_published_conclusions(vector: Vector, capsys: Capture) -> None:
     expected = json.loads((vector["directory"] / f"{vector['name']}.answer.json").read_bytes())
     assert report["covered"] == expected["covered"]
     assert report["selected"] == expected["selected"]
+    assert report["suspended"] == expected.get("suspended", [])
     assert [list(span.values()) for span in report["incomplete"]] == expected["incomplete"]
     columns = ("robot", "sequence", "context", "earliest", "latest")
     events = [[event[column] for column in columns] for event in report["events"]]

@@ -1,6 +1,7 @@
 // Signs the user in, and shows the page that the URL fragment names.
 
 import { renderAskPage } from "./ask/page.js";
+import { renderCasesPage } from "./cases/page.js";
 import { ApiError, getJson, listenForRefusal } from "./core/api.js";
 import { formatRoute, parseSelection, readRoute } from "./core/route.js";
 import { getToken, listenForSignOut, restoreToken, setToken } from "./core/session.js";
@@ -21,7 +22,7 @@ const region = new AsyncRegion(main());
 
 /** @param {Caller | null} caller */
 function renderBanner(caller) {
-  const isFleet = readRoute().path === "/fleet";
+  const [isFleet, isCases] = ["/fleet", "/cases"].map((path) => readRoute().path === path);
   banner.replaceChildren(a({ class: "brand", href: "#/" }, img({ src: "web/icon.svg", alt: "" }), "cbb"));
   if (caller?.bundle) {
     banner.append(
@@ -30,7 +31,8 @@ function renderBanner(caller) {
   } else if (caller) {
     banner.append(
       nav(
-        caller.can_investigate && a({ href: "#/", "aria-current": !isFleet && "page" }, "Investigate"),
+        caller.can_investigate && a({ href: "#/", "aria-current": !isFleet && !isCases && "page" }, "Investigate"),
+        caller.can_investigate && a({ href: "#/cases", "aria-current": isCases && "page" }, "Cases"),
         a({ href: "#/fleet", "aria-current": isFleet && "page" }, "Fleet"),
       ),
       span({ class: "muted identity push-right" }, span(caller.name), ` · ${caller.role}`),
@@ -70,9 +72,10 @@ async function renderRoute(signal) {
     const { selection } = caller.bundle;
     return renderIncidentPage(caller, selection, fetchAnswer(selection, signal), parameters, signal);
   }
+  if (path === "/cases") return renderCasesPage(parameters, signal);
   return path === "/incident"
     ? renderIncidentPage(caller, question, earlyAnswer ?? fetchAnswer(question, signal), parameters, signal)
-    : renderAskPage(question, signal);
+    : renderAskPage(question, parameters.getAll("pin"), signal);
 }
 
 function showRoute() {

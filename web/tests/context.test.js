@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { before, describe, it } from "node:test";
 
-import { clickButton, getRegion, listEventTypes, waitForText } from "./support/browser.js";
+import { clickButton, getRegion, listEventTypes, readCanvasTexts, waitForText } from "./support/browser.js";
 import { setUpCluster } from "./support/cluster.js";
 import { TRUST_ROOT } from "./support/workspace.js";
 
@@ -25,7 +25,7 @@ const MESSAGE = { type: "/speed", payload_base64: btoa("\0\x01\0\0\x07\0\0\0") }
  */
 async function searchRobot(page, robot) {
   await page.getByRole("radio", { name: "Search" }).check();
-  await page.getByRole("combobox", { name: "Robot" }).fill(robot);
+  await page.getByRole("combobox", { name: "Robot", exact: true }).fill(robot);
   await clickButton(page, "Find events");
 }
 
@@ -89,6 +89,61 @@ describe("context", () => {
     await page.goto(new URL(`#/incident?${route}`, page.url()).href);
     await waitForText(page, "limit: 7");
     await waitForText(page, "decoded with another schema of its type");
+  });
+
+  it("of another site is decoded, and is not on this site's map", async (test) => {
+    createSite("port", ["crane"]);
+    createSite("quay", ["truck"]);
+    const pose = (/** @type {number} */ x) => ({ x, y: 0, heading: 0 });
+    workspace.recordEvents("crane", [SCHEMA, ...Array(2000).fill({ type: "odometry" })]);
+    const [{ token }] = workspace.recordEvents("crane", [{ ...MESSAGE, pose: pose(90_000) }]);
+    const [stop] = workspace.recordEvents("truck", [{ type: "stop", urgent: true, pose: pose(1), citations: [token] }]);
+    const crossSiteView = { event: `truck:${stop.sequence}`, to: new Date().toISOString() };
+    workspace.recordEvents("truck", []);
+    const page = await openSite(test, "quay", crossSiteView);
+    await waitForText(page, "What led to it");
+    const labels = Object.keys(await readCanvasTexts(getRegion(page, "Map replay")));
+    assert.deepEqual(
+      labels.filter((text) => /truck|crane/.test(text)),
+      ["truck"],
+    );
+    await clickButton(page.getByRole("list", { name: "Reacted to" }), /speed crane/);
+    await waitForText(page, "limit: 7");
+    assert.equal(await getRegion(page, "Inspector").locator(".callout.warning").count(), 0);
+
+    const scopedToken = workspace.runCommand(["token", "create", "quay", "--role", "investigator", "--site", "quay"]);
+    const scopedPage = await openSite(test, "quay", { ...crossSiteView, token: scopedToken.trim() });
+    await clickButton(scopedPage.getByRole("list", { name: "Reacted to" }), /speed crane/);
+    await waitForText(getRegion(scopedPage, "Inspector"), "a site that you may not read");
+    assert.deepEqual(await listEventTypes(scopedPage, "Reactions in this answer"), ["stop"]);
+  });
+
+  it("that an explanation leaves out is named", async (test) => {
+    const page = await openSite(test, "convoy", view);
+    await page.route("**/v1/explain", async (route) => {
+      const json = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...json, events: json.events.slice(-1) } });
+    });
+    await page.reload();
+    await waitForText(page.getByRole("list", { name: "Reacted to" }), "which this answer leaves out");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
+  it("is searched up to the recent past, and around the cursor if there are many matches", async (test) => {
+    const page = await openSite(test, "convoy", view);
+    await page.setViewportSize({ width: 1024, height: 600 });
+    await page.getByRole("radio", { name: "Search" }).check();
+    await page.getByLabel("Period").selectOption("hour");
+    const request = page.waitForRequest("**/v1/search");
+    await searchRobot(page, "");
+    assert.ok(Date.parse((await request).postDataJSON().selection.to) <= Date.now());
+    const types = await listEventTypes(page, "Matches");
+    assert.deepEqual([types[0], types.at(-1)], ["odometry", "slow"]);
+    await page.waitForFunction(() => {
+      const row = /** @type {Element} */ (document.querySelector("[aria-label=Matches] li"));
+      const { x, y, width, height } = row.getBoundingClientRect();
+      return row.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+    });
   });
 
   it("is searched offline, where an unknown robot is refused", async (test) => {

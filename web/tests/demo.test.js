@@ -16,6 +16,7 @@ import {
   launchBrowser,
   listEventTypes,
   openPage,
+  readCanvasColors,
   readCanvasTexts,
   waitForText,
 } from "./support/browser.js";
@@ -26,6 +27,7 @@ import { TRUST_ROOT, Workspace } from "./support/workspace.js";
  * @import { Browser, Page } from "playwright-core"
  */
 
+const ROUTINE_TYPES = ["odometry", "camera", "lidar"];
 const TRUE_ORDER = [
   "request_crossing",
   "grant_crossing",
@@ -124,7 +126,7 @@ describe("the demo's collision", () => {
     await waitForText(page, '"distance_m": 1.9');
     await waitForText(page, "1.7 s behind");
     assert.deepEqual(await listEventTypes(page, "Reacted to"), ["reverse", "obstacle_warning"]);
-    const ancestors = (await listEventTypes(page, "What led to it")).filter((type) => type !== "odometry");
+    const ancestors = (await listEventTypes(page, "What led to it")).filter((type) => !ROUTINE_TYPES.includes(type));
     assert.deepEqual(ancestors.reverse(), TRUE_ORDER.slice(0, 5));
     await page.getByLabel("Hex").check();
     await waitForText(page, "7b 22 64 69 73 74 61 6e");
@@ -140,6 +142,26 @@ describe("the demo's collision", () => {
     await clickButton(page, "Play");
     await page.getByRole("button", { name: "Play" }).waitFor();
     assert.equal(await page.getByLabel("Replay time", { exact: true }).inputValue(), "1000");
+  });
+
+  it("shows the cart's camera and lidar before the collision, and its distance to the forklift", async (test) => {
+    const page = await openCollision(test);
+    const camera = page.getByRole("group", { name: "cart-0412 camera" });
+    await camera.getByRole("img", { name: "Image of 160 × 100 pixels, rgb8" }).waitFor();
+    await page.getByRole("img", { name: "Laser scan with its nearest return at 0.33 m" }).waitFor();
+    // The forklift is yellow.
+    const countYellowPixels = async () =>
+      (await readCanvasColors(camera)).filter(([red, , blue]) => red > blue + 80).length;
+    const collisionCount = await countYellowPixels();
+    const collisionTime = await camera.locator(".hint").innerText();
+    await selectKeyEvent(page, "request_crossing");
+    await camera.locator(".hint", { hasNotText: collisionTime }).waitFor();
+    const earlierCount = await countYellowPixels();
+    assert.ok(earlierCount > 0 && collisionCount > 4 * earlierCount, `${earlierCount} and ${collisionCount}`);
+
+    await page.getByLabel("What to show").selectOption("Distance to forklift-07");
+    await clickButton(page, "Show");
+    await waitForText(page, "6.462 m · from 0.781 to");
   });
 
   it("proves an order by hashes, or says that only time gives one", async (test) => {
@@ -187,7 +209,7 @@ describe("the demo's collision", () => {
     await page.keyboard.press("Enter");
     assert.deepEqual(await listEventTypes(page, "Matches"), ["reverse"]);
     await page.getByLabel("JSON field").clear();
-    await page.getByLabel("Payload text").fill("X7");
+    await page.getByLabel("Payload text").fill('"X7"');
     await page.getByLabel("Period").selectOption("day");
     await clickButton(page, "Find events");
     assert.deepEqual(await listEventTypes(page, "Matches"), ["request_crossing", "grant_crossing", "obstacle_warning"]);
@@ -241,11 +263,18 @@ describe("the demo's collision", () => {
       bundleHash,
       "cbb verify",
       "<svg",
+      "The other party is <strong>forklift-07</strong>",
+      "Speed in m/s",
+      "cart-0412 to forklift-07",
       ...TRUE_ORDER,
     ]) {
       assert.ok(report.includes(expected), expected);
     }
-    assert.doesNotMatch(report, /<script|src=|href=|url\(/);
+    assert.match(
+      report,
+      /What led to it.*reverse.*obstacle_warning.*brake, in reaction to 4, in reaction to 5.*Question/s,
+    );
+    assert.doesNotMatch(report, /<script|src=(?!"data:image\/)|href=|url\(/);
     writeFileSync(workspace.getPath("incident.cbb"), files["incident.cbb"]);
     await downloadFile(page, "Download bundle", workspace.getPath("bundle.cbb"));
     for (const bundle of ["incident.cbb", "bundle.cbb"]) workspace.runCommand(["verify", bundle, ...TRUST_ROOT]);

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { before, describe, it } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
 import { assertAccessible, clickButton, waitForText } from "./support/browser.js";
 import { setUpCluster } from "./support/cluster.js";
@@ -49,7 +50,56 @@ describe("readers", () => {
       /Incomplete: 8\..*Further missing spans, in the appendix: 3.*cart-4 and 3 more in the appendix/,
     );
     assert.doesNotMatch(opening, /cart-[5-7]/);
-    assert.match(appendix, new RegExp(`<td>cart-7</td>.*${robots.join(", ")}`));
+    assert.match(appendix, new RegExp(`Missing spans \\(8\\).*cart-7.*<h3>.*${robots.join(", ")}`));
+  });
+
+  it("of a report learn that a parked robot is the other party, and not one that passes", async (test) => {
+    createSite("garage", ["van", "parked", "passing"]);
+    const locate = (/** @type {number} */ x) => ({ type: "odometry", pose: { x, y: 0, heading: 0 } });
+    workspace.recordEvents("parked", [locate(1)]);
+    // A pose is stale after 2 s.
+    await setTimeout(3000);
+    const from = new Date().toISOString();
+    workspace.recordEvents("passing", [locate(8)]);
+    workspace.recordEvents("van", [{ ...locate(0), type: "collision", urgent: true }]);
+    workspace.recordEvents("passing", [locate(8)]);
+    for (const view of [{ from: startTime }, { from }]) {
+      const report = await downloadReport(await openSite(test, "garage", view));
+      assert.match(
+        report,
+        /other party is <strong>parked<\/strong>, [^<]* 1\.0 m away, in a pose from over 2 s earlier/,
+      );
+    }
+  });
+
+  it("of a report get the story of a collision that is not urgent, as from ROS 2", async (test) => {
+    createSite("lab", ["rover"]);
+    const states = Array.from({ length: 12 }, () => ({ type: "/collision_monitor" }));
+    workspace.recordEvents("rover", [...states, { type: "/brake" }, { type: "/collision" }]);
+    const report = await downloadReport(await openSite(test, "lab"));
+    assert.match(report, /What happened.*?<strong>rover<\/strong> \/collision,.*What led to it.*\/brake.*Question/s);
+  });
+
+  it("of a default report learn the cause, the other party and what the robot saw", async (test) => {
+    createSite("busy", ["cart", "forklift", "tug"]);
+    const repeat = (/** @type {object} */ event) => Array.from({ length: 12 }, () => event);
+    const [, request] = workspace.recordEvents("forklift", [{ type: "reverse" }, { type: "stop_request" }]);
+    // These urgent events come first, and no type of the story is rare in the whole answer.
+    const routine = ["reverse", "stop_request", "brake"].flatMap((type) => repeat({ type }));
+    workspace.recordEvents("tug", [...repeat({ type: "near_miss", urgent: true }), ...routine]);
+    const pixel = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mP8z8BQDwAEhQGAhKmMIQAAAABJRU5ErkJggg==";
+    workspace.recordEvents("cart", [
+      { type: "brake", citations: [request.token] },
+      ...repeat({ type: "camera", payload_base64: pixel }),
+      { type: "bump", urgent: true, subjects: ["forklift"] },
+    ]);
+    const page = await openSite(test, "busy");
+    const report = await downloadReport(page);
+    const story = report.split("<h2>Question</h2>")[0].replace(/^.*<body>|<[^>]*>/gs, "");
+    assert.match(story, /cart bump.*other party is forklift.*forklift stop_request.*cart brake, in reaction to/s);
+    assert.match(story, /Further events of forklift.*forklift reverse.*What cart saw/s);
+    assert.equal(report.split(`<img src="data:image/png;base64,${pixel}"`).length - 1, 4);
+    await waitForText(page.getByRole("list", { name: "Key events", includeHidden: true }), "stop_request");
   });
 
   it("on a phone need not scroll sideways", async (test) => {

@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 import { describe, it } from "node:test";
+import { setTimeout } from "node:timers/promises";
 
-import { clickButton, getRegion, listEventTypes, waitForText } from "./support/browser.js";
+import { clickButton, getRegion, listEventTypes, readCanvasTexts, waitForText } from "./support/browser.js";
 import { setUpCluster } from "./support/cluster.js";
 
 describe("an open page", () => {
@@ -44,6 +45,36 @@ describe("an open page", () => {
     workspace.recordEvents("gate", []);
     for (const page of pages) await clickButton(page.getByRole("list", { name: "Reacted to" }), /open gate/);
     await waitForText(getRegion(pages[0], "Events"), "outside the selection");
+  });
+
+  it("moves its timeline to a late key event", async (test) => {
+    createSite("belated", ["early", "late"]);
+    workspace.recordEvents("early", [{ type: "warning", urgent: true }]);
+    await setTimeout(1000);
+    workspace.recordEvents("late", [{ type: "collision", urgent: true }], "--offline");
+    const page = await openSite(test, "belated");
+    await waitForText(page.getByRole("list", { name: "Key events" }), "warning");
+    for (const robot of ["early", "late"]) workspace.recordEvents(robot, []);
+    await waitForText(page, "Complete: 2 robots covered");
+    const texts = await readCanvasTexts(getRegion(page, "Timeline"));
+    assert.ok(
+      Object.keys(texts).some((text) => text.includes("collision")),
+      String(Object.keys(texts)),
+    );
+  });
+
+  it("verifies a proof again that has failed", async (test) => {
+    createSite("unwitnessed", ["hoist"]);
+    const to = new Date().toISOString();
+    workspace.recordEvents("hoist", []);
+    const page = await openSite(test, "unwitnessed", { to });
+    await waitForText(page, "Complete: 1 robot covered");
+    const json = { error: "no cosignature", proven: [], attested: [], unwitnessed: [], missing: [] };
+    await page.route("**/v1/verify", (route) => route.fulfill({ json }));
+    await page.reload();
+    await waitForText(page, "Proof does not verify");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await waitForText(page, "Proof verified");
   });
 
   it("drops a caveat that no longer holds", async (test) => {

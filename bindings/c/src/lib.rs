@@ -157,7 +157,7 @@ pub unsafe extern "C" fn cbb_record(
     guard_call(|| unsafe {
         let recorder = &require_argument(recorder, "recorder")?.0;
         let required =
-            require_argument(event, "event").and_then(|it| Ok((it, read_text(it.event_type, "event_type")?)));
+            require_argument(event, "event").and_then(|event| Ok((event, read_text(event.event_type, "event_type")?)));
         let (event, event_type) = required.inspect_err(|_| drop(recorder.report_dropped_events(1, Duration::ZERO)))?;
         let omissions = &mut Omissions::default();
         let tokens = omissions.check("citations", read_slice(event.citations, event.citation_count, "citations"));

@@ -1,21 +1,23 @@
 //! Queries and bundles from Python.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{RecordBatch, RecordBatchIterator};
 use bytes::Bytes;
 use cbb_api::query::{ExportRequest, SelectionRequest};
 use cbb_api::warnings::read_warnings;
-use cbb_api::{ApiError, Client, ClientConfig, ErrorCode};
+use cbb_api::{Client, ClientConfig};
 use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot};
 use cbb_retrieval::{OutputFile, ProtectedFile, check_unknown_type};
-use cbb_warning::{Severity, Warning, WarningKind, is_complete};
-use pyo3::exceptions::PyRuntimeWarning;
+use cbb_warning::{Warning, WarningKind, is_complete};
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use tokio::runtime::Runtime;
 
+use crate::failures::{convert_error, issue_warnings};
+use crate::scan::Scan;
 use crate::{VerificationError, create_error, create_input_error};
 
 /// The events and the summary of a query or a verified bundle.
@@ -78,25 +80,7 @@ pub fn verify_bundle(python: Python<'_>, bundle: &[u8], trust_root: &[u8]) -> Py
 #[pyclass(frozen, module = "cbb._native")]
 pub struct Connection {
     client: Client,
-    runtime: Runtime,
-}
-
-pub(crate) fn convert_error(error: ApiError) -> PyErr {
-    match error.get_code() {
-        Some(ErrorCode::InvalidInput | ErrorCode::NotFound | ErrorCode::TooLarge) => create_input_error(error),
-        _ => create_error(error),
-    }
-}
-
-/// Issues a `RuntimeWarning` for each of `warnings` that is more than a note.
-fn issue_warnings(python: Python<'_>, warnings: &[Warning]) -> PyResult<()> {
-    // The stack level skips the function of `cbb.investigation`, so that the warning names the caller's line.
-    const STACK_LEVEL: u8 = 2;
-    for warning in warnings.iter().filter(|warning| warning.severity != Severity::Note) {
-        let arguments = (&warning.message, python.get_type::<PyRuntimeWarning>(), STACK_LEVEL);
-        python.import("warnings")?.call_method1("warn", arguments)?;
-    }
-    Ok(())
+    runtime: Arc<Runtime>,
 }
 
 fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
@@ -128,7 +112,7 @@ impl Connection {
     fn new(config_path: PathBuf) -> PyResult<Self> {
         let client =
             ClientConfig::load(&config_path).and_then(|config| Client::new(&config)).map_err(create_input_error)?;
-        Ok(Self { client, runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()? })
+        Ok(Self { client, runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?.into() })
     }
 
     fn export_bundle(&self, python: Python<'_>, selection_json: &str, path: PathBuf) -> PyResult<()> {
@@ -137,6 +121,11 @@ impl Connection {
         let defect = warnings.extract_if(.., |warning| warning.kind == WarningKind::BundleUnverifiable).last();
         issue_warnings(python, &warnings)?;
         defect.map_or(Ok(()), |warning| Err(VerificationError::new_err(warning.message)))
+    }
+
+    fn start_scan(&self, python: Python<'_>, request_json: &str, requires_completeness: bool) -> PyResult<Scan> {
+        let request = serde_json::from_str(request_json).map_err(create_input_error)?;
+        python.detach(|| Scan::start(self.client.clone(), self.runtime.clone(), request, requires_completeness))
     }
 
     fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {

@@ -1,7 +1,9 @@
 //! `cbb._native`. `python/cbb/_native.pyi` declares and documents its interface.
 
+mod failures;
 mod investigation;
 mod recorder;
+mod scan;
 mod stream;
 
 use pyo3::exceptions::PyException;
@@ -26,6 +28,8 @@ mod _native {
     use super::investigation::{Connection, Evaluation, verify_bundle};
     #[pymodule_export]
     use super::recorder::{Receipt, Recorder};
+    #[pymodule_export]
+    use super::scan::Scan;
     #[pymodule_export]
     use super::stream::{StreamBatch, StreamConnection};
     #[pymodule_export]

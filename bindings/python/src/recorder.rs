@@ -238,7 +238,8 @@ impl Recorder {
         let event_type = event_type
             .extract::<PyBackedStr>()
             .inspect_err(|_| drop(recorder.report_dropped_events(1, Duration::ZERO)))?;
-        let payload = payload.as_ref().and_then(|it| omissions.check("payload", extract_payload(it, &mut storage)));
+        let payload =
+            payload.as_ref().and_then(|payload| omissions.check("payload", extract_payload(payload, &mut storage)));
         let zone = zone.map(|zone| omissions.check("zone", zone.extract::<PyBackedStr>()));
         let pose = pose.and_then(|pose| omissions.check("pose", pose.extract::<[f64; 3]>()));
         let source = source.and_then(|source| omissions.check("source", source.extract::<PyBackedStr>()));

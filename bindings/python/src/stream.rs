@@ -8,7 +8,7 @@ use cbb_api::{Client, ClientConfig};
 use pyo3::prelude::*;
 use tokio::runtime::Runtime;
 
-use crate::investigation::convert_error;
+use crate::failures::convert_error;
 use crate::{create_error, create_input_error};
 
 /// A read checks for Ctrl-C at this interval.

@@ -123,11 +123,11 @@ class Fleet:
 
 
 @contextlib.contextmanager
-def run_cluster(directory: Path) -> Iterator[Path]:
+def run_cluster(directory: Path, *options: str | Path) -> Iterator[Path]:
     """Run a cluster with the site `plant` in `directory`, and yield the path of its client.toml."""
     config_path = directory / "client.toml"
     try:
-        run_command("cbb", "cluster", "start", "--data-dir", directory)
+        run_command("cbb", "cluster", "start", "--data-dir", directory, *options)
         run_command("cbb", "site", "create", "plant", "--config", config_path)
         yield config_path
     finally:

@@ -30,6 +30,16 @@ def test_cpp_example_cites_the_c_example(fleet: Fleet, build_directory: Path) ->
     ]
 
 
+def test_c_example_defers_its_payload(fleet: Fleet, build_directory: Path) -> None:
+    directory = fleet.enroll_robot("forklift")
+    with (directory / "robot.toml").open("a") as config:
+        config.write('[deferral]\ntypes = ["obstacle"]\n')
+    run_command(build_directory / "detect", directory)
+    assert [event["payload"] for event in fleet.list_events()] == [None]
+    run_command("cbb", "robot", "salvage", directory)
+    assert [event["payload"] for event in fleet.list_events()] == [b'{"distance_m": 1.2}']
+
+
 def test_invalid_arguments_return_errors(fleet: Fleet, build_directory: Path) -> None:
     output = run_command(build_directory / "invalid_arguments", fleet.enroll_robot("cart"))
     assert json.loads(output)["robot"] == fleet.robots[0]

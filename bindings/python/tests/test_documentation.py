@@ -1,11 +1,11 @@
-"""The examples of docs/integration.md."""
+"""The examples of docs/integration.md and docs/ros2.md."""
 
 import re
 
 from conftest import REPOSITORY, Fleet, run_command
 
-PAGE = (REPOSITORY / "docs/integration.md").read_text()
-LABELLED_BLOCKS = re.findall(r"<!-- (\S+) -->\n```\w+\n(.*?)```", PAGE, re.S)
+PAGES = "".join((REPOSITORY / "docs" / name).read_text() for name in ["integration.md", "ros2.md"])
+LABELLED_BLOCKS = re.findall(r"<!-- (\S+) -->\n```\w+\n(.*?)```", PAGES, re.S)
 
 
 def test_listings_equal_the_tested_example_files() -> None:

@@ -158,7 +158,8 @@ def test_bundle_gives_the_same_events(fleet: Fleet, answer: dict[str, Any]) -> N
     assert [message.data for _, _, message in messages] == list_payloads(answer)
 
     path = export_from_bundle(fleet, "mcap", "--redact-type=reversing")
-    assert len(read_mcap(path)) == len(messages) - 1500
+    pose_message_count = 2 * len(TEXTS)
+    assert len(read_mcap(path)) == len(messages) - 1500 + pose_message_count
     assert read_mcap_metadata(path)["cbb.redaction"] == {"omitted_event_count": "1500"}
 
     path = export_from_bundle(fleet, "parquet", "--redact-type=reversing")
@@ -248,8 +249,14 @@ def test_mcap_without_ros_messages_opens_in_rosbags(fleet: Fleet, answer: dict[s
         messages: list[Any] = [
             reader.deserialize(data, c.msgtype) for c, _, data in reader.messages()
         ]
-    payloads = [m.data.encode() if isinstance(m.data, str) else bytes(m.data) for m in messages]
+    values = [m.data for m in messages if hasattr(m, "data")]
+    payloads = [value.encode() if isinstance(value, str) else bytes(value) for value in values]
     assert payloads == list_payloads(answer)
+    transforms = [
+        m.transforms[0].transform.translation for m in messages if hasattr(m, "transforms")
+    ]
+    positions = [m.pose.position for m in messages if hasattr(m, "pose")]
+    assert [(point.x, point.y) for point in transforms + positions] == [(-1.5, 2)] * 2 * len(TEXTS)
 
 
 def test_mcap_with_ros2_messages_opens_in_rosbags(fleet: Fleet) -> None:

@@ -1,4 +1,4 @@
-//! The memory allocator. `journal/ingest-speed.md` compares it with the alternatives.
+//! The memory allocator. `journal/decisions/ingest-speed.md` compares it with the alternatives.
 
 use std::ptr::null_mut;
 use std::time::Duration;

@@ -22,11 +22,11 @@ fn report_unarchived_change(change: UnarchivedChange) {
 }
 
 /// Gives a command its cluster, from `--config` or `CBB_CONFIG`.
-pub struct Context {
+pub struct CommandContext {
     config_path: Option<PathBuf>,
 }
 
-impl Context {
+impl CommandContext {
     /// Creates a context. The file is read only by commands that need it.
     pub fn new(config_path: Option<PathBuf>) -> Self {
         Self { config_path }

@@ -47,6 +47,7 @@ pub fn mark_incomplete() {
 
 /// Prints the error of `result`, if any, and returns the exit code.
 pub fn report_result(result: CommandResult) -> ExitCode {
+    let is_stderr_writable = crate::logging::flush_log();
     let status = match result {
         Ok(ExitStatus::Success) if IS_INCOMPLETE.load(Ordering::Relaxed) => ExitStatus::Incomplete,
         Ok(status) => status,
@@ -55,7 +56,9 @@ pub fn report_result(result: CommandResult) -> ExitCode {
         Err(error) => {
             let message = format!("{error:#}");
             let lines: Vec<_> = message.lines().map(escape_control_characters).collect();
-            eprintln!("error: {}", lines.join("\n"));
+            if is_stderr_writable {
+                eprintln!("error: {}", lines.join("\n"));
+            }
             classify_error(&error)
         }
     };

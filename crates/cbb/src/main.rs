@@ -12,6 +12,7 @@ mod input;
 mod logging;
 mod output;
 mod output_check;
+mod relative_time;
 mod scenario;
 mod selection;
 mod storage_job;
@@ -23,7 +24,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
-use crate::context::Context;
+use crate::context::CommandContext;
 
 const HELP_FOOTER: &str = "\
 Examples:
@@ -51,7 +52,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let matches = help::add_inherited_examples(Arguments::command()).get_matches();
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    let context = Context::new(arguments.config);
+    let context = CommandContext::new(arguments.config);
     let checked = output_check::check_outputs(&matches).map_err(anyhow::Error::from);
     exit::report_result(checked.and_then(|()| commands::run_command(arguments.command, &context)))
 }

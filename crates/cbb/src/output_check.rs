@@ -24,7 +24,7 @@ pub fn check_outputs(matches: &ArgMatches) -> Result<(), BadInput> {
     // `cbb token create --output client.toml` renews the credential in use.
     inputs.retain(|&(id, _)| (command, id) != ("token", "config"));
     let new_kind = match command {
-        "export" | "explain" => Some(ProtectedFile::Bundle),
+        "export" | "explain" | "case" => Some(ProtectedFile::Bundle),
         "backup" => Some(ProtectedFile::Backup),
         _ => None,
     };

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::Context as _;
 use cbb_fleet_simulator::{Plan, Report, Scenario};
 
 use crate::exit::{BadInput, CommandResult, ExitStatus};

@@ -3,6 +3,7 @@
 use cbb_api::query::{Circle, SelectionRequest};
 
 use crate::exit::BadInput;
+use crate::relative_time::{is_relative, resolve_time};
 
 /// A site, a time window and optional filters.
 #[derive(Clone, clap::Args)]
@@ -11,11 +12,11 @@ pub struct SelectionArguments {
     /// The site to investigate
     #[arg(long)]
     pub site: Option<String>,
-    /// Start of the window: RFC 3339, or a time in the site's time zone such as 14:02:10
-    #[arg(long, value_name = "TIME")]
+    /// Start of the window: RFC 3339, a date or a time such as 14:02:10 in the site's time zone, or a time before now such as -5min
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     pub from: Option<String>,
-    /// End of the window, inclusive
-    #[arg(long, value_name = "TIME")]
+    /// End of the window, inclusive; a date includes its whole day [default: now, if --from is a time before now]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     pub to: Option<String>,
     /// The date of --from and --to when they are times of day
     #[arg(long, value_name = "YYYY-MM-DD")]
@@ -57,17 +58,22 @@ impl SelectionArguments {
         let choose_list = |given: &Vec<String>, default: Option<&Vec<String>>| {
             default.filter(|_| given.is_empty()).unwrap_or(given).clone()
         };
+        let resolve = |option: &str, text: String| {
+            resolve_time(&text).map_err(|message| BadInput::new(format!("{option} {message}")))
+        };
+        let to = self.to.clone().or_else(|| self.from.as_deref().is_some_and(is_relative).then(|| "now".to_owned()));
         Ok(SelectionRequest {
-            site: require("--site", &self.site, defaults.map(|it| &it.site))?,
-            from: require("--from", &self.from, defaults.map(|it| &it.from))?,
-            to: require("--to", &self.to, defaults.map(|it| &it.to))?,
+            site: require("--site", &self.site, defaults.map(|selection| &selection.site))?,
+            from: resolve("--from", require("--from", &self.from, defaults.map(|selection| &selection.from))?)?,
+            to: resolve("--to", require("--to", &to, defaults.map(|selection| &selection.to))?)?,
             date: self.date.clone(),
-            zones: choose_list(&self.zones, defaults.map(|it| &it.zones)),
-            near: self.near.or(defaults.and_then(|it| it.near)),
-            robots: choose_list(&self.robots, defaults.map(|it| &it.robots)),
-            types: choose_list(&self.types, defaults.map(|it| &it.types)),
-            include_system: self.include_system || defaults.is_some_and(|it| it.include_system),
-            include_all_context: self.include_all_context || defaults.is_some_and(|it| it.include_all_context),
+            zones: choose_list(&self.zones, defaults.map(|selection| &selection.zones)),
+            near: self.near.or(defaults.and_then(|defaults| defaults.near)),
+            robots: choose_list(&self.robots, defaults.map(|selection| &selection.robots)),
+            types: choose_list(&self.types, defaults.map(|selection| &selection.types)),
+            include_system: self.include_system || defaults.is_some_and(|defaults| defaults.include_system),
+            include_all_context: self.include_all_context
+                || defaults.is_some_and(|defaults| defaults.include_all_context),
         })
     }
 }
@@ -75,7 +81,7 @@ impl SelectionArguments {
 fn parse_circle(text: &str) -> Result<Circle, String> {
     let numbers: Result<Vec<f64>, _> = text.split(',').map(|part| part.trim().parse()).collect();
     match numbers.as_deref() {
-        Ok(&[x, y, radius]) if [x, y, radius].iter().all(|it| it.is_finite()) && radius >= 0.0 => {
+        Ok(&[x, y, radius]) if [x, y, radius].iter().all(|value| value.is_finite()) && radius >= 0.0 => {
             Ok(Circle { x, y, radius })
         }
         _ => Err("expected three finite numbers X,Y,RADIUS with RADIUS >= 0".into()),

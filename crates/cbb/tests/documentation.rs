@@ -117,11 +117,22 @@ fn every_page_that_a_file_cites_exists() {
 }
 
 #[test]
-fn readme_links_to_every_page_of_docs() {
+fn every_page_of_docs_and_every_decision_is_in_its_index() {
     let (pages, repository) = (read_pages(), Path::new(REPOSITORY).canonicalize().unwrap());
-    let links = &pages[&repository.join("README.md")].links;
-    let paths = pages.keys().map(|path| path.strip_prefix(&repository).unwrap().display().to_string());
-    let unlisted_pages: Vec<_> = paths.filter(|path| path.starts_with("docs/") && !links.contains(path)).collect();
+    let mut unlisted_pages = Vec::new();
+    for directory in ["docs", "journal"].map(|name| repository.join(name)) {
+        let links = &pages[&directory.join("README.md")].links;
+        for path in pages.keys().filter_map(|path| path.strip_prefix(&directory).ok()) {
+            // The journal's index lists the directory `bugs/AREA/` in place of each of its files.
+            let link = match path.parent() {
+                Some(area) if area.starts_with("bugs") => format!("{}/", area.display()),
+                _ => path.display().to_string(),
+            };
+            if link != "README.md" && !links.contains(&link) {
+                unlisted_pages.push(directory.join(path));
+            }
+        }
+    }
     assert!(unlisted_pages.is_empty(), "{unlisted_pages:#?}");
 }
 
@@ -129,7 +140,8 @@ fn readme_links_to_every_page_of_docs() {
 fn every_documented_command_and_option_exists() {
     let (mut errors, mut command_count) = (Vec::new(), 0);
     // The journal also describes options that were removed.
-    for (path, page) in read_pages().iter().filter(|(path, _)| !path.parent().unwrap().ends_with("journal")) {
+    let journal_directory = Path::new(REPOSITORY).join("journal").canonicalize().unwrap();
+    for (path, page) in read_pages().iter().filter(|(path, _)| !path.starts_with(&journal_directory)) {
         for shell_command in page.code_lines.iter().flat_map(|line| line.split(['|', ';', '&', '#', '(', ')'])) {
             let words: Vec<_> = shell_command.split_whitespace().collect();
             let starts_command = |index: usize| index == 0 || words[index - 1].ends_with(['$', '-']);

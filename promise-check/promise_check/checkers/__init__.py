@@ -6,18 +6,22 @@ from promise_check.checkers import (
     access,
     archive,
     availability,
+    cases,
     coverage,
     durability,
     events,
     evidence,
     explanations,
     exports,
+    faults,
     findings,
     life_cycle,
     location,
     order,
     retention,
     secrecy,
+    stream,
+    watermarks,
 )
 from promise_check.checkers.violation import Violation
 from promise_check.model.history import History
@@ -68,6 +72,17 @@ CHECKERS: tuple[Checker, ...] = (
     access.check_reads_are_audited,
     secrecy.check_seeds_salt_only_disclosed_payloads,
     secrecy.check_bundles_lack_withheld_payloads,
+    stream.check_stream_delivers_saved_events,
+    stream.check_streamed_events_are_true,
+    stream.check_stream_continues,
+    cases.check_each_match_has_one_case,
+    cases.check_cases_hold_their_matches,
+    cases.check_case_bundles_are_current,
+    watermarks.check_source_events_are_listed_or_named,
+    watermarks.check_source_intervals_are_true,
+    watermarks.check_watermark_violations_are_reported,
+    watermarks.check_coverage_is_final,
+    faults.check_imports_keep_their_directory,
 )
 FINAL_STATE_CHECKERS: tuple[Checker, ...] = (
     durability.check_saved_events_survive,
@@ -80,9 +95,13 @@ FINAL_STATE_CHECKERS: tuple[Checker, ...] = (
 TIMED_CHECKERS: tuple[Checker, ...] = (findings.check_defects_are_reported_in_time,)
 
 
-def find_violations(history: History, *, has_time_limits: bool) -> dict[str, list[Violation]]:
+def find_violations(
+    history: History, *, has_time_limits: bool, requires_effects: bool = False
+) -> dict[str, list[Violation]]:
     """Map the name of each checker that fails to its violations."""
     checkers = CHECKERS + (TIMED_CHECKERS if has_time_limits else ())
+    if requires_effects:
+        checkers += (faults.check_faults_take_effect,)
     if not history.final_hashes:
         # `check_run_is_not_empty` fails; these would only repeat that for each event.
         checkers = tuple(checker for checker in checkers if checker not in FINAL_STATE_CHECKERS)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
 from promise_check.history.records import AccessAttempt, AuditRead, NodeFault
-from promise_check.history.times import NEVER, parse_time
+from promise_check.history.times import NEVER, SECOND, parse_time
 from promise_check.model.history import History
 from promise_check.model.storage import find_acknowledgement_times
 
@@ -27,8 +27,13 @@ FILTERED_ACTIONS = {"sites", "audit"}
 # No peer observed the node of such a fault, so the log must name when it may have served.
 GAP_CAUSES = {
     "restart_cluster_without_node": "left the cluster",
+    "lose_node": "left the cluster",
+    "import_lost_node": "left the cluster",
+    "import_only_copy": "left the cluster",
     "restore_old_disk_beside_stale_peer": "lost its disk",
 }
+# The default of `http.limits.isolation_s`, for which a node that has left may still serve.
+ISOLATION_LIMIT = 86_400 * SECOND
 GAP_PATTERN = re.compile(
     r"(?P<node>\S+) was unreachable and then (?P<cause>.+), "
     r"so its entries from \S+ to (?P<to>\S+) may be missing"
@@ -70,7 +75,9 @@ def check_scope_hides_other_sites(history: History) -> Iterator[Violation]:
 
 
 def check_reads_are_audited(history: History) -> Iterator[Violation]:
-    performed = Counter((query.user, query.source) for query, _ in history.answers)
+    performed = Counter(
+        (query.user, query.source) for query, _ in history.answers if query.source != "case"
+    )
     for read in history.get_records(AuditRead):
         problems = read.log.problems if read.log else ()
         is_expected = problems and all(
@@ -91,9 +98,15 @@ def check_reads_are_audited(history: History) -> Iterator[Violation]:
 def _is_gap_of_fault(problem: str, fault: NodeFault) -> bool:
     """Return whether `problem` names the node of `fault`, and a period that ends during it."""
     match = GAP_PATTERN.fullmatch(problem)
+    if match is None:
+        return False
+    extension = ISOLATION_LIMIT if match["cause"] == "left the cluster" else 0
     return (
-        match is not None
-        and match["node"] == fault.detail.partition(",")[0]
+        match["node"] in _list_lost_nodes(fault)
         and match["cause"] == GAP_CAUSES.get(fault.kind)
-        and fault.started <= parse_time(match["to"]) <= fault.finished
+        and fault.started <= parse_time(match["to"]) - extension <= fault.finished
     )
+
+
+def _list_lost_nodes(fault: NodeFault) -> list[str]:
+    return re.findall(r"lost_node=([\w-]+)", fault.detail) or [fault.detail.partition(",")[0]]

@@ -7,6 +7,7 @@ from promise_check.history.records import (
     Failure,
     FindingsRead,
     InterruptedCall,
+    NodeImport,
     Query,
     RedactionRefused,
     SiteChanged,
@@ -30,7 +31,14 @@ def check_one_fault_is_masked(history: History) -> Iterator[Violation]:
     for refusal in history.get_records(RedactionRefused):
         if _has_saved_event_of_type(history, refusal) and not history.overlaps_outage(refusal.call):
             yield Violation.from_exit(refusal.call)
+    imports = history.get_records(NodeImport)
     for query, answer in history.answers:
+        # docs/operations.md: while an import is pending, each missing span has this reason.
+        if any(
+            record.started <= query.call.finished and query.call.started <= record.finished
+            for record in imports
+        ):
+            continue
         robots = {span.robot for span in answer.incomplete if span.reason == "replicas_unavailable"}
         if robots and not history.overlaps_outage(query.call):
             message = f"{len(robots)} robots are replicas_unavailable, such as {min(robots)}"

@@ -96,6 +96,7 @@ def check_sealed_robots_are_covered(history: History) -> Iterator[Violation]:
                 for span in answer.incomplete
                 if span.robot == robot and span.reason != "replicas_unavailable"
                 if not _is_overflow_of_pause(history, span)
+                if not (span.reason == "recorder_loss" and history.overlaps_data_loss(query.call))
             ]
             if (
                 spans
@@ -121,6 +122,7 @@ def check_reasons_are_true(history: History) -> Iterator[Violation]:
                 "fork": history.has_fault(robot, "fork"),
                 "overflow": robot in overflowed or _is_overflow_of_pause(history, span),
                 "unclean_restart": robot in history.killed_robots,
+                "recorder_loss": history.overlaps_data_loss(query.call),
                 # `check_one_fault_is_masked` tests this one.
                 "replicas_unavailable": True,
             }

@@ -54,9 +54,10 @@ def _find_stale_answers(history: History, saved_times: Mapping[str, int]) -> Ite
     """An answer may omit a saved event only by saying that its replicas are unavailable."""
     for query, answer in history.answers:
         selection = query.selection
-        unavailable = {
-            span.robot for span in answer.incomplete if span.reason == "replicas_unavailable"
-        }
+        excuses = {"replicas_unavailable"}
+        if history.overlaps_data_loss(query.call):
+            excuses.add("recorder_loss")
+        unavailable = {span.robot for span in answer.incomplete if span.reason in excuses}
         is_outage = history.overlaps_outage(query.call)
         if history.can_have_stale_registry(query.call, answer):
             # The answer says that its registry may lack the newest robots.

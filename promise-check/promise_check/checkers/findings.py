@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from promise_check.checkers.violation import Violation
 from promise_check.history.answers import Finding
 from promise_check.history.records import Call, FindingsRead, NodeFault
@@ -52,6 +54,7 @@ def check_no_false_findings(history: History) -> Iterator[Violation]:
             ),
             "clock_anomaly": history.has_fault(robot, "clock"),
             "after_revocation": history.has_fault(robot, "revoke"),
+            "recorder_loss": history.overlaps_data_loss(replace(call, started=0)),
             "storage_damage": has_disk_fault,
             "retained_limit": _is_only_in_outages(history, finding),
         }

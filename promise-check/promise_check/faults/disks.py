@@ -48,6 +48,7 @@ def flip_bits_while_running(target: Target) -> None:
             content = file.read().rstrip(b"\0")
             for index in target.random.sample(range(len(content)), min(3, len(content))):
                 os.pwrite(file.fileno(), bytes([content[index] ^ 1]), index)
+            target.effects["damaged_files"] += bool(content)
     target.require_progress()
     _scrub_after_recovery(target)
 
@@ -98,8 +99,15 @@ def take_snapshot(target: Target) -> Path:
 
 def restore_snapshot(target: Target, snapshot: Path | None) -> None:
     target.node.stop()
-    target.node.shim.replace_directory(target.node.data_directory, snapshot)
+    directory = target.node.data_directory
+    sizes = _list_file_sizes(directory)
+    target.node.shim.replace_directory(directory, snapshot)
+    target.effects["replaced_disks"] += sizes != _list_file_sizes(directory)
     target.node.start()
+
+
+def _list_file_sizes(directory: Path) -> dict[Path, int]:
+    return {path: path.stat().st_size for path in directory.rglob("*")}
 
 
 def _damage_files(target: Target, damage_file: Callable[[Path], object]) -> None:
@@ -108,9 +116,13 @@ def _damage_files(target: Target, damage_file: Callable[[Path], object]) -> None
     node.stop()
     paths = sorted(node.data_directory.rglob("*"))
     paths = [path for path in paths if path.is_file() and path.stat().st_size > 0]
+    # A hard link under `archive-links` shares its bytes with the archive, which is another disk.
+    paths = [path for path in paths if path.stat().st_nlink == 1]
     for path in target.random.sample(paths, min(len(paths), target.random.randint(1, 4))):
         target.details.append(str(path.relative_to(node.data_directory)))
+        content = path.read_bytes()
         damage_file(path)
+        target.effects["damaged_files"] += not path.exists() or path.read_bytes() != content
     node.start()
     target.require_progress()
     _scrub_after_recovery(target)

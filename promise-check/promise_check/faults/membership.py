@@ -1,11 +1,20 @@
 """Nodes that join, drain and fail permanently. Each fault keeps the number of nodes."""
 
+import json
+
 from promise_check.faults.target import Target
 
 
 def rotate_node_key(target: Target) -> None:
+    previous_keys = _list_public_keys(target)
     target.cluster.run_as_administrator("node", "rotate-key", target.node.name)
     target.require_progress()
+    target.effects["changed_node_keys"] += len(_list_public_keys(target) - previous_keys)
+
+
+def _list_public_keys(target: Target) -> set[str]:
+    listing = json.loads(target.cluster.run_as_administrator("node", "list", "--format=json"))
+    return {node["public_key"] for node in listing["nodes"]}
 
 
 def join_and_drain(target: Target) -> None:

@@ -30,6 +30,7 @@ def kill_during_recovery(target: Target) -> None:
 def pause_node(target: Target) -> None:
     target.node.send_signal(signal.SIGSTOP)
     target.require_progress()
+    target.effects["paused_processes"] += target.node.is_paused()
     target.node.send_signal(signal.SIGCONT)
 
 
@@ -90,4 +91,5 @@ def cut_power(target: Target, nodes: list[Node]) -> None:
     for node in nodes:
         node.shim.set_faults()
         reverted_count = node.shim.drop_unsynced_writes(node.data_directory, target.random)
+        target.effects["reverted_writes"] += reverted_count
         target.details.append(f"{node.name} lost {reverted_count} writes")

@@ -5,7 +5,16 @@ from collections.abc import Callable, Iterator, Sequence
 from random import Random
 from typing import TypeVar
 
-from promise_check.faults import archive, combinations, disks, membership, partitions, processes
+from promise_check.faults import (
+    archive,
+    combinations,
+    disks,
+    imports,
+    leaders,
+    membership,
+    partitions,
+    processes,
+)
 from promise_check.faults.target import Target
 from promise_check.history.records import NodeFault
 from promise_check.system.cluster import Cluster
@@ -56,11 +65,27 @@ OUTAGES: tuple[Fault, ...] = (
     combinations.disrupt_drain,
 )
 ARCHIVE_OUTAGES: tuple[Fault, ...] = (archive.disconnect_archive,)
-FAULTS = {fault.__name__: fault for fault in TOLERATED_FAULTS + OUTAGES + ARCHIVE_OUTAGES}
+# These run only if `--faults` names them, or with `--all-faults`.
+OPTIONAL_TOLERATED_FAULTS: tuple[Fault, ...] = (
+    leaders.kill_leader,
+    leaders.pause_leader,
+    leaders.isolate_leader,
+    imports.import_lost_node,
+)
+OPTIONAL_FAULTS = (*OPTIONAL_TOLERATED_FAULTS, imports.import_only_copy)
+FAULTS = {
+    fault.__name__: fault
+    for fault in TOLERATED_FAULTS + OUTAGES + ARCHIVE_OUTAGES + OPTIONAL_FAULTS
+}
 
 
-def list_fault_kinds(*, has_archive: bool) -> list[str]:
-    return [kind for kind, fault in FAULTS.items() if has_archive or fault not in ARCHIVE_OUTAGES]
+def list_fault_kinds(*, has_archive: bool, has_optional_faults: bool, node_count: int) -> list[str]:
+    excluded = () if has_archive else ARCHIVE_OUTAGES
+    excluded += () if has_optional_faults else OPTIONAL_FAULTS
+    if node_count < 5:
+        # The control state needs a majority without two nodes.
+        excluded += (imports.import_only_copy,)
+    return [kind for kind, fault in FAULTS.items() if fault not in excluded]
 
 
 def cycle_shuffled(items: Sequence[Item], random: Random) -> Iterator[Item]:
@@ -77,7 +102,8 @@ def inject_faults(
         if time.monotonic() > deadline or context.stop_requested.is_set():
             return
         random = context.create_random(f"fault-{index}")
-        target = Target(cluster, fleet, cluster.choose_node(random), random)
+        target = Target(cluster, fleet, context.history, cluster.choose_node(random), random)
+        earlier_effects = cluster.count_effects()
         started = time.time_ns()
         try:
             FAULTS[kind](target)
@@ -87,6 +113,8 @@ def inject_faults(
             raise ProcedureError(f"{kind} on {target.node.name}: {error}") from error
         finally:
             detail = ", ".join([target.node.name, *target.details])
-            is_tolerated = FAULTS[kind] in TOLERATED_FAULTS
-            context.history.append(NodeFault(kind, detail, started, time.time_ns(), is_tolerated))
+            is_tolerated = FAULTS[kind] in TOLERATED_FAULTS + OPTIONAL_TOLERATED_FAULTS
+            effects = dict(cluster.count_effects() - earlier_effects + target.effects)
+            fault = NodeFault(kind, detail, started, time.time_ns(), is_tolerated, effects)
+            context.history.append(fault)
         time.sleep(random.uniform(0, 1))

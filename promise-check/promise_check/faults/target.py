@@ -1,9 +1,11 @@
 """The arguments of one node fault."""
 
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
 
+from promise_check.history.file import HistoryWriter
 from promise_check.system.cluster import Cluster
 from promise_check.system.node import Node
 from promise_check.workload.fleet import Fleet
@@ -13,10 +15,13 @@ from promise_check.workload.fleet import Fleet
 class Target:
     cluster: Cluster
     fleet: Fleet
+    history: HistoryWriter
     node: Node
     random: Random
     # The fault's random choices, for the history.
     details: list[str] = field(default_factory=list)
+    # The observed effects that `Cluster.count_effects` does not count.
+    effects: Counter[str] = field(default_factory=Counter)
 
     def get_peers(self) -> list[Node]:
         return [node for node in self.cluster.nodes if node is not self.node]

@@ -93,6 +93,43 @@ class Relation(Struct, frozen=True):
     path: tuple[ListedEvent, ...]
 
 
+class CaseSelection(Struct, frozen=True):
+    site: str
+    start: int = field(name="from")
+    end: int = field(name="to")
+    zones: tuple[str, ...] = ()
+
+
+class CaseMatch(Struct, frozen=True):
+    hash: str
+    held: bool = True
+    time_uncertain: bool = False
+
+
+class Case(Struct, frozen=True):
+    name: str
+    selection: CaseSelection
+    events: tuple[CaseMatch, ...]
+    opened_at: int
+    bundle_saved: bool
+    overflow: bool = False
+    error: str | None = None
+
+
+class CaseList(Struct, frozen=True):
+    cases: tuple[Case, ...]
+
+
+class Hold(Struct, frozen=True):
+    name: str
+    selection: CaseSelection
+    released_at: str | None = None
+
+
+class HoldList(Struct, frozen=True):
+    holds: tuple[Hold, ...]
+
+
 class AuditEntry(Struct, frozen=True):
     user: str
     action: str
@@ -114,7 +151,7 @@ def parse_document(text: str, document_type: type[Document]) -> Document:
 
 
 def _normalize_object(fields: dict[str, Any]) -> dict[str, Any]:
-    for name in fields.keys() & {"earliest", "latest", "from", "to", "time"}:
+    for name in fields.keys() & {"earliest", "latest", "from", "to", "time", "opened_at"}:
         if isinstance(fields[name], str):
             fields[name] = parse_time(fields[name])
     if fields.get("payload_base64") is not None:

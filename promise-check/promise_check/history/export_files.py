@@ -35,6 +35,7 @@ def read_csv(path: Path) -> FileContents:
             for row in csv.DictReader(file)
         ]
     for event in events:
+        _join_split_cells(event)
         for column in ("sequence", "saved", "context", "after_revocation"):
             event[column] = json.loads(event[column])
         event["citations"] = json.loads(event["citations"] or "[]")
@@ -61,7 +62,11 @@ def read_mcap(path: Path) -> FileContents:
     with path.open("rb") as file:
         reader = make_reader(file, validate_crcs=True)
         metadata = {record.name: record.metadata.get("json") for record in reader.iter_metadata()}
-        return FileContents(metadata.get(COVERAGE_KEY), sum(1 for _ in reader.iter_messages()))
+        # A derived message, such as a pose, is no event.
+        row_count = sum(
+            "cbb.derived" not in channel.metadata for _, channel, _ in reader.iter_messages()
+        )
+        return FileContents(metadata.get(COVERAGE_KEY), row_count)
 
 
 def read_perfetto(path: Path) -> FileContents:
@@ -69,6 +74,14 @@ def read_perfetto(path: Path) -> FileContents:
     coverage = trace["metadata"].get(COVERAGE_KEY)
     row_count = sum(event.get("cat") in ("event", "context") for event in trace["traceEvents"])
     return FileContents(coverage and json.dumps(coverage), row_count)
+
+
+def _join_split_cells(event: dict[str, Any]) -> None:
+    for column in ("payload_base64", "subjects", "citations"):
+        part_columns = [name for name in event if re.fullmatch(rf"{column}_\d+", name)]
+        parts = [event.pop(name) for name in part_columns]
+        if event[column] == "split":
+            event[column] = "".join(parts)
 
 
 def _read_coverage_file(path: Path) -> str | None:

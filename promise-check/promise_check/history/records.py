@@ -4,9 +4,20 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from promise_check.history.answers import Answer, AuditLog, Finding, ListedEvent, Relation, Summary
+from promise_check.history.answers import (
+    Answer,
+    AuditLog,
+    Case,
+    Finding,
+    Hold,
+    ListedEvent,
+    Relation,
+    Summary,
+)
 
 RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock", "revoke", "pause"]
+# The event type for which a trigger opens cases.
+COLLISION_TYPE = "collision"
 # docs/record-format.md: one seed salts this many consecutive entries of a boot.
 SEED_RUN_LENGTH = 256
 
@@ -53,6 +64,11 @@ class Selection(Struct, frozen=True, omit_defaults=True):
     robots: tuple[str, ...] = ()
     types: tuple[str, ...] = ()
     include_system: bool = False
+
+
+class StreamFilter(Struct, frozen=True):
+    site: str | None
+    types: tuple[str, ...]
 
 
 class SeedRun(NamedTuple):
@@ -154,7 +170,7 @@ class Query(_Record, frozen=True):
     selection: Selection
     answer: Answer | None
     user: str = ""
-    source: Literal["query", "export"] = "query"
+    source: Literal["query", "export", "case"] = "query"
     redacted_types: tuple[str, ...] = ()
     is_final: bool = False
 
@@ -270,14 +286,74 @@ class TotalLoss(_Record, frozen=True):
     findings: tuple[Finding, ...]
 
 
+class StreamRun(_Record, frozen=True):
+    """One `cbb tail` process of `reader`. `call.status` is None if it was killed."""
+
+    call: Call
+    reader: str
+    filter: StreamFilter
+    events: tuple[ListedEvent, ...]
+    is_final: bool = False
+
+
+class CasesRead(_Record, frozen=True):
+    """The open cases. Only the final read has `holds`."""
+
+    call: Call
+    cases: tuple[Case, ...] | None
+    holds: tuple[Hold, ...] = ()
+    is_final: bool = False
+
+
+class CaseBundle(_Record, frozen=True):
+    """The offline answer of the saved bundle of `case`, after all uploads have ended."""
+
+    call: Call
+    case: str
+    selection: Selection
+    answer: Answer | None
+
+
+class SourceEvent(_Record, frozen=True):
+    """An event that happened at `time`, and was recorded at `delivered`, or lost without `hash`.
+
+    With `is_violation`, its source had advanced its watermark past `time` before delivering it.
+    """
+
+    robot: str
+    time: int
+    delivered: int
+    hash: str | None
+    is_violation: bool = False
+
+
+class SourceQuery(_Record, frozen=True):
+    call: Call
+    selection: Selection
+    answer: Answer | None
+    is_final: bool = False
+
+
+class NodeImport(_Record, frozen=True):
+    node: str
+    started: int
+    finished: int
+    stdout: str
+    is_directory_unchanged: bool
+
+
 class NodeFault(_Record, frozen=True):
-    """A fault from its injection until recovery. `is_tolerated` means one faulty node at most."""
+    """A fault from its injection until recovery. `is_tolerated` means one faulty node at most.
+
+    `effects` counts what was observed meanwhile, such as dropped packets or failed syncs.
+    """
 
     kind: str
     detail: str
     started: int
     finished: int
     is_tolerated: bool
+    effects: dict[str, int] = {}
 
 
 class RobotFault(_Record, frozen=True):
@@ -316,6 +392,12 @@ Record = (
     | AccessAttempt
     | AuditRead
     | TotalLoss
+    | StreamRun
+    | CasesRead
+    | CaseBundle
+    | SourceEvent
+    | SourceQuery
+    | NodeImport
     | NodeFault
     | RobotFault
     | Failure

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from operator import attrgetter
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from promise_check.history.answers import Answer
 from promise_check.history.records import (
@@ -29,6 +29,9 @@ RecordType = TypeVar("RecordType", bound=Record)
 class History:
     def __init__(self, records: Sequence[Record]) -> None:
         self.records = records
+        self._records_by_type: dict[type, list[Any]] = defaultdict(list)
+        for record in records:
+            self._records_by_type[type(record)].append(record)
         self.enrolments = {record.robot: record for record in self.get_records(Enrolled)}
         self.agents = {record.agent: record for record in self.get_records(AgentStarted)}
         self.exits = {record.agent: record for record in self.get_records(AgentExited)}
@@ -61,7 +64,7 @@ class History:
             self._robot_faults[fault.robot].add(fault.kind)
 
     def get_records(self, record_type: type[RecordType]) -> list[RecordType]:
-        return [record for record in self.records if isinstance(record, record_type)]
+        return list(self._records_by_type[record_type])
 
     def has_fault(self, robot: str | None, *kinds: RobotFaultKind) -> bool:
         return robot is not None and not self._robot_faults[robot].isdisjoint(kinds)
@@ -76,12 +79,21 @@ class History:
         faults = self.get_node_faults(call.started, call.finished)
         return not all(fault.is_tolerated for fault in faults)
 
+    def overlaps_data_loss(self, call: Call) -> bool:
+        """Return whether only a lost node's directory had some saved events during `call`."""
+        faults = self.get_node_faults(call.started, call.finished)
+        return any(fault.kind == "import_only_copy" for fault in faults)
+
     def can_have_stale_registry(self, call: Call, answer: Answer) -> bool:
         """Return whether `answer` says so, and an outage explains it."""
         return not answer.registry_confirmed and self.overlaps_outage(call)
 
     def list_site_periods(self, robot: str, site: str) -> list[SitePeriod]:
         return [period for period in self._site_periods.get(robot, ()) if period.site == site]
+
+    def is_certainly_in_site(self, event: Recorded, site: str) -> bool:
+        periods = self.list_site_periods(event.robot, site)
+        return any(period.contains(event.sent, event.answered) for period in periods)
 
     def list_lineage(self, agent: str | None) -> Iterator[str]:
         """Yield `agent`, then the agents that wrote its spool before it, newest first."""
@@ -96,9 +108,5 @@ class History:
         return [
             event
             for event in self.events[first:end]
-            if event.answered <= selection.end
-            and any(
-                period.contains(event.sent, event.answered)
-                for period in self.list_site_periods(event.robot, selection.site)
-            )
+            if event.answered <= selection.end and self.is_certainly_in_site(event, selection.site)
         ]

@@ -1,5 +1,7 @@
 """A cluster that is installed and operated as docs/runbook.md describes."""
 
+import json
+from collections import Counter
 from collections.abc import Iterable
 from random import Random
 
@@ -38,6 +40,22 @@ class Cluster(ClusterClient):
 
     def choose_node(self, random: Random) -> Node:
         return random.choice(list(self.nodes))
+
+    def list_leader_names(self, node: Node) -> list[str]:
+        """Return the nodes that call themselves the leader in the status of `node`."""
+        config_file = self._get_administrator_config(self.list_endpoints()[self.nodes.index(node)])
+        call, stdout = self._context.run_command("status", "--format=json", "--config", config_file)
+        reports = json.loads(stdout)["nodes"] if call.status == 0 else []
+        return [report["name"] for report in reports if (report["details"] or {}).get("is_leader")]
+
+    def count_effects(self) -> Counter[str]:
+        """Return the totals of what the router, the shims and the nodes' parent have observed."""
+        effects = Counter(
+            dropped_packets=network.count_dropped_packets(), removed_nodes=len(self.removed_nodes)
+        )
+        for node in self.nodes + self.removed_nodes:
+            effects.update(node.shim.count_effects(), ended_processes=node.ended_process_count)
+        return effects
 
     def add_node(self) -> None:
         node = Node(self._context, len(self.nodes) + len(self.removed_nodes) + 1)

@@ -6,6 +6,7 @@ import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 
+from promise_check.history.records import Call
 from promise_check.system.context import Context, wait_until_resolved
 
 
@@ -37,6 +38,10 @@ class ClusterClient:
     def run_as_administrator(self, *arguments: str | Path) -> str:
         config_file = self._get_administrator_config(self.list_endpoints()[0])
         return self._context.run_until_success(*arguments, "--config", config_file)
+
+    def run_once_as_administrator(self, *arguments: str | Path) -> tuple[Call, str]:
+        config_file = self._get_administrator_config(self.list_endpoints()[0])
+        return self._context.run_command(*arguments, "--config", config_file)
 
     def wait_until_recovered(self) -> None:
         """Wait until every node reports every node as `up`."""

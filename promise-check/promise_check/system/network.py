@@ -58,6 +58,14 @@ def drop_packets(links: Iterable[tuple[int, int]]) -> Iterator[None]:
         _run_ip(_enter_namespace(ROUTER), [f"rule delete {rule}" for rule in rules])
 
 
+def count_dropped_packets() -> int:
+    """Return how many packets the router has received, and neither forwarded nor accepted."""
+    command = [*_enter_namespace(ROUTER), "cat", "/proc/net/snmp"]
+    names, values, *_ = subprocess.check_output(command, text=True).splitlines()
+    counts = dict(zip(names.split()[1:], map(int, values.split()[1:]), strict=True))
+    return counts["InReceives"] - counts["ForwDatagrams"] - counts["InDelivers"]
+
+
 def _has_route(source: int, destination: int) -> bool:
     route = f"{get_address(destination)} from {get_address(source)} iif port{source}"
     command = [*_enter_namespace(ROUTER), "ip", "route", "get", *route.split()]

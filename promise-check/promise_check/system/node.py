@@ -13,6 +13,7 @@ class Node:
     def __init__(self, context: Context, host: int) -> None:
         self._context = context
         self._process: subprocess.Popen[bytes] | None = None
+        self.ended_process_count = 0
         self.host = host
         self.name = f"node-{host}"
         self.directory = context.directory / "nodes" / self.name
@@ -56,6 +57,11 @@ class Node:
             self._context.record_failure(f"{self.name} did not exit on {signal_number.name}")
             self.stop()
         self._process = None
+        self.ended_process_count += 1
+
+    def is_paused(self) -> bool:
+        assert self._process is not None, f"{self.name} is not started"
+        return "\nState:\tT" in Path(f"/proc/{self._process.pid}/status").read_text()
 
     def get_exit_status(self) -> int | None:
         """Return the status of a process that exited without `stop`."""

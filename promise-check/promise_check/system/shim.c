@@ -27,6 +27,7 @@
 
 struct control {
     int64_t clock_offset_ns, sync_delay_us, sync_errno, write_errno;
+    int64_t shifted_clock_reads, delayed_syncs, failed_syncs, failed_writes;
 };
 
 /* `length` overwritten bytes follow. If `old_size` is SYNC_MARKER, the records in the first
@@ -35,15 +36,29 @@ struct undo_header {
     int64_t old_size, offset, length;
 };
 
-static const struct control no_faults;
-static const volatile struct control *control = &no_faults;
+static struct control no_faults;
+static volatile struct control *control = &no_faults;
 static const char *shim_directory;
 static pthread_mutex_t undo_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+/* Returns `setting`, and counts the call in `counter` if that fault is active. */
+static int64_t count_effect(int64_t setting, volatile int64_t *counter) {
+    if (setting) __atomic_fetch_add(counter, 1, __ATOMIC_RELAXED);
+    return setting;
+}
+
+/* Applies the delay of a sync, and returns the errno with which it must fail, or 0. */
+static int inject_sync_faults(void) {
+    int64_t delay_us = count_effect(control->sync_delay_us, &control->delayed_syncs);
+    if (delay_us) usleep(delay_us);
+    return count_effect(control->sync_errno, &control->failed_syncs);
+}
 
 static int read_shifted_clock(clockid_t clock, struct timespec *time) {
     if (syscall(SYS_clock_gettime, clock, time)) return -errno;
     if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) {
-        int64_t time_ns = time->tv_sec * SECOND + time->tv_nsec + control->clock_offset_ns;
+        int64_t offset_ns = count_effect(control->clock_offset_ns, &control->shifted_clock_reads);
+        int64_t time_ns = time->tv_sec * SECOND + time->tv_nsec + offset_ns;
         *time = (struct timespec){time_ns / SECOND, time_ns % SECOND};
     }
     return 0;
@@ -70,8 +85,8 @@ __attribute__((constructor)) static void initialize_shim(void) {
     char path[PATH_MAX];
     shim_directory = getenv("SHIM_DIRECTORY");
     snprintf(path, sizeof path, "%s/control", shim_directory);
-    int fd = open(path, O_RDONLY);
-    control = mmap(NULL, sizeof *control, PROT_READ, MAP_SHARED, fd, 0);
+    int fd = open(path, O_RDWR);
+    control = mmap(NULL, sizeof *control, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (control == MAP_FAILED) abort();
     close(fd);
     redirect_vdso_clock();
@@ -96,12 +111,12 @@ static int prepare_write(int fd, off_t offset, size_t length) {
     struct stat status;
     char undo_path[PATH_MAX], file_path[64];
     if (!get_undo_path(fd, &status, undo_path)) return 0;
-    if ((errno = control->write_errno)) return -1;
+    if ((errno = count_effect(control->write_errno, &control->failed_writes))) return -1;
     int flags = fcntl(fd, F_GETFL);
     if (flags & O_DSYNC) {
-        usleep(control->sync_delay_us);
+        int sync_errno = inject_sync_faults();
         unlink(undo_path); /* Reverting an earlier write could truncate this durable one. */
-        return (errno = control->sync_errno) ? -1 : 0;
+        return (errno = sync_errno) ? -1 : 0;
     }
     if (offset == CURRENT_OFFSET) offset = flags & O_APPEND ? status.st_size : lseek(fd, 0, SEEK_CUR);
     struct undo_header header = {status.st_size, offset, 0};
@@ -134,8 +149,7 @@ static int sync_file(long system_call, int fd) {
     pthread_mutex_lock(&undo_mutex);
     off_t synced_size = get_file_size(undo_path);
     pthread_mutex_unlock(&undo_mutex);
-    if (control->sync_delay_us) usleep(control->sync_delay_us);
-    if ((errno = control->sync_errno) || syscall(system_call, fd)) return -1;
+    if ((errno = inject_sync_faults()) || syscall(system_call, fd)) return -1;
     pthread_mutex_lock(&undo_mutex);
     if (get_file_size(undo_path) <= synced_size) unlink(undo_path);
     else append_undo_record(undo_path, (struct undo_header){SYNC_MARKER, synced_size, 0}, NULL);

@@ -86,10 +86,10 @@ def create_user_clients(
         return next(large_read_cycle)(generate_large_selection)
 
     requests.append(read_large_result)
-    return [partial(_repeat_request, context, fleet, request) for request in requests]
+    return [partial(repeat_request, context, fleet, request) for request in requests]
 
 
-def _repeat_request(context: Context, fleet: Fleet, send_request: Request) -> None:
+def repeat_request(context: Context, fleet: Fleet, send_request: Request) -> None:
     while not context.stop_requested.wait(REQUEST_INTERVAL_SECONDS):
         if fleet.messages:
             for record in send_request():

@@ -5,7 +5,7 @@ import json
 from random import Random
 
 from promise_check.history.answers import compute_digest
-from promise_check.history.records import Event
+from promise_check.history.records import COLLISION_TYPE, Event
 from promise_check.model.geometry import SITE_SIZE_METRES, find_zone
 from promise_check.workload.fleet import EVENT_TYPES, Fleet
 from promise_check.workload.tokens import Token, encode_token
@@ -32,8 +32,10 @@ class EventGenerator:
             tokens = [self._forge_token(token) for token in tokens]
         payload = random.randbytes(payload_bytes)
         has_subject = random.random() < 0.02
+        probability = self._fleet.collision_probability
+        is_collision = probability > 0 and random.random() < probability
         event = Event(
-            type=random.choice(EVENT_TYPES),
+            type=COLLISION_TYPE if is_collision else random.choice(EVENT_TYPES),
             zone=find_zone(self._position),
             position=self._position,
             payload_digest=compute_digest(payload),

@@ -36,6 +36,7 @@ class Fleet:
     """Its lists only grow, so threads read them without a lock."""
 
     events_per_second: float
+    collision_probability: float = 0
     robots: dict[str, list[str]] = field(default_factory=lambda: {site: [] for site in SITES})
     messages: list[tuple[Recorded, Token]] = field(default_factory=list)
     # Each robot that has moved, with the time of the move.

@@ -26,9 +26,12 @@ class User:
         options = [f"--role={role}", *([f"--site={scope}"] if scope else [])]
         self.token = cluster.run_as_administrator("token", "create", name, *options).strip()
 
-    def run_command(self, *arguments: str | Path) -> tuple[Call, str]:
+    def choose_config_file(self) -> Path:
         first_endpoint = self.random.choice(self._cluster.list_endpoints())
-        config_file = self._cluster.get_config_file(self.name, self.token, first_endpoint)
+        return self._cluster.get_config_file(self.name, self.token, first_endpoint)
+
+    def run_command(self, *arguments: str | Path) -> tuple[Call, str]:
+        config_file = self.choose_config_file()
         call, stdout = self._context.run_command(*arguments, "--config", config_file)
         # docs/api.md: a stream that fails after its status is an error, and may be repeated.
         if call.status == 1 and "was interrupted" in call.stderr:

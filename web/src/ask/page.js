@@ -24,9 +24,10 @@ function readLines(element) {
 
 /**
  * @param {Selection} initial The question that is being edited; its fields may be empty.
+ * @param {string[]} pins The key events that the user has chosen for that question.
  * @param {AbortSignal} signal
  */
-export async function renderAskPage(initial, signal) {
+export async function renderAskPage(initial, pins, signal) {
   document.title = "Investigate · cbb";
   /** @type {{sites: Site[]}} */
   const { sites } = await getJson("sites", {}, signal);
@@ -58,8 +59,13 @@ export async function renderAskPage(initial, signal) {
     types: readLines(types),
   });
   /** @param {string} name */
-  const formatDraftLink = (name) =>
-    formatSelectionLink("/", { ...readQuestion(), ...timeWindow.readDraftWindow(), site: name });
+  const formatDraftLink = (name) => {
+    const draft = { ...readQuestion(), ...timeWindow.readDraftWindow(), site: name };
+    // Zones, robots and events belong to one site.
+    return name === siteName
+      ? formatSelectionLink("/", draft, { pin: pins })
+      : formatSelectionLink("/", { ...draft, zones: [], robots: [] });
+  };
   /** Keeps what is typed in this history entry, for Back and for a reload. */
   function saveDraft() {
     history.replaceState(null, "", formatDraftLink(siteName));
@@ -67,7 +73,7 @@ export async function renderAskPage(initial, signal) {
   const openIncident = () => {
     area.addTypedZone();
     saveDraft();
-    location.hash = formatSelectionLink("/incident", readQuestion());
+    location.hash = formatSelectionLink("/incident", readQuestion(), { pin: pins });
   };
   return div(
     { class: "page ask" },

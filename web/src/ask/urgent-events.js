@@ -11,20 +11,24 @@ import { createSwitch, renderState } from "../ui/widgets.js";
 
 /** @import { SearchResult, Site } from "../core/api-types.js" */
 
-const { a, div, h2, li, p, section, span, ul } = tags;
-const EVENT_LIMIT = 12;
+const { a, button, div, h2, li, p, section, span, ul } = tags;
+const FIRST_EVENT_LIMIT = 12;
+/** The limit of a search. */
+const MAX_EVENT_LIMIT = 10_000;
 
 /**
  * @param {Site} site
  * @param {number} dayCount
+ * @param {number} limit
+ * @param {(limit: number) => void} changeLimit
  * @param {AbortSignal} signal
  */
-async function renderList(site, dayCount, signal) {
+async function renderList(site, dayCount, limit, changeLimit, signal) {
   const [now, clock] = [Date.now(), new SiteClock(site.time_zone)];
   // The margin covers a browser whose clock is behind.
   const selection = { site: site.name, from: formatRfc3339(now - dayCount * DAY_MS), to: formatRfc3339(now + HOUR_MS) };
   /** @type {SearchResult} */
-  const result = await postJson("search", { selection, urgent: true, newest_first: true, limit: EVENT_LIMIT }, signal);
+  const result = await postJson("search", { selection, urgent: true, newest_first: true, limit }, signal);
   const items = result.events.map((event) => {
     const label = labelEvent(event);
     const contents = renderEventLabel(
@@ -43,7 +47,13 @@ async function renderList(site, dayCount, signal) {
   }
   return [
     ul(items),
-    result.truncated && p({ class: "hint" }, `These are only the latest ${EVENT_LIMIT}.`),
+    result.truncated &&
+      p(
+        { class: "hint" },
+        `These are only the latest ${limit}. `,
+        limit < MAX_EVENT_LIMIT &&
+          button({ class: "link", onclick: () => changeLimit(Math.min(4 * limit, MAX_EVENT_LIMIT)) }, "Show more"),
+      ),
     renderWarnings(warnings),
   ];
 }
@@ -54,8 +64,11 @@ async function renderList(site, dayCount, signal) {
  */
 export function renderUrgentEvents(site, pageSignal) {
   const region = new AsyncRegion(div({ class: "panel-body" }), pageSignal);
-  const loadDays = (/** @type {string} */ dayCount) =>
-    region.load("Searching", (signal) => renderList(site, Number(dayCount), signal));
+  /** @type {(dayCount: string, limit?: number) => Promise<void>} */
+  const loadDays = (dayCount, limit = FIRST_EVENT_LIMIT) =>
+    region.load("Searching", (signal) =>
+      renderList(site, Number(dayCount), limit, (nextLimit) => loadDays(dayCount, nextLimit), signal),
+    );
   loadDays("1");
   const period = createSwitch(
     "Period",

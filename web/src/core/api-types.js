@@ -54,6 +54,8 @@
  * @property {string[]} selected
  * @property {string[]} elsewhere
  * @property {string[]} unlocated
+ * @property {string[]} suspended
+ * @property {{robot: string, suspended_by: string, suspended_at: string}[]} suspensions
  * @property {LastPose[]} last_poses
  * @property {MissingSpan[]} incomplete
  * @property {Finding[]} findings
@@ -83,6 +85,7 @@
  * @property {string} [source]
  * @property {string[]} [subjects]
  * @property {{x: number, y: number, heading: number}} [pose]
+ * @property {boolean} [payload_deferred]
  * @property {string | null} payload_base64
  * @property {Citation[]} citations
  */

@@ -125,3 +125,21 @@ export async function postJson(route, body, signal) {
 export async function getJson(route, parameters, signal) {
   return (await sendRequest(`${route}?${new URLSearchParams(parameters)}`, { method: "GET", signal })).json();
 }
+
+/**
+ * Returns a function that gets the document of `route`, or `null` if it equals the last one. Only a change is audited.
+ * @param {string} route
+ * @param {Record<string, string>} parameters
+ * @param {AbortSignal} signal
+ */
+export function createPoller(route, parameters, signal) {
+  let knownTag = "";
+  return async () => {
+    const query = new URLSearchParams({ ...parameters, known_tag: knownTag });
+    const response = await sendRequest(`${route}?${query}`, { method: "GET", signal });
+    // `cbb view` passes on the empty response without its status 204.
+    if (!response.headers.has("content-type")) return null;
+    knownTag = response.headers.get("etag") ?? "";
+    return response.json();
+  };
+}

@@ -8,6 +8,8 @@ const STORAGE_KEY = "cbb-token";
  */
 const EPOCH_KEY = "cbb-session-epoch";
 const REPLY_TIMEOUT_MS = 150;
+/** Starts the keys of the text that a user has typed and not sent. */
+export const DRAFT_KEY_PREFIX = "cbb-draft:";
 
 /** @type {string | null} */
 let refusedToken = null;
@@ -25,8 +27,13 @@ function getEpoch() {
   return localStorage.getItem(EPOCH_KEY) ?? "";
 }
 
+function clearSession() {
+  const draftKeys = Object.keys(sessionStorage).filter((key) => key.startsWith(DRAFT_KEY_PREFIX));
+  for (const key of [STORAGE_KEY, ...draftKeys]) sessionStorage.removeItem(key);
+}
+
 export function getToken() {
-  if (sessionStorage.getItem(EPOCH_KEY) !== getEpoch()) sessionStorage.removeItem(STORAGE_KEY);
+  if (sessionStorage.getItem(EPOCH_KEY) !== getEpoch()) clearSession();
   return sessionStorage.getItem(STORAGE_KEY);
 }
 
@@ -34,7 +41,7 @@ export function getToken() {
 export function setToken(token) {
   refusedToken = null;
   if (token === null) {
-    sessionStorage.removeItem(STORAGE_KEY);
+    clearSession();
     localStorage.setItem(EPOCH_KEY, String(Number(getEpoch()) + 1));
   } else {
     sessionStorage.setItem(STORAGE_KEY, token);

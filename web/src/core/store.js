@@ -23,9 +23,15 @@ export class Store {
    * Calls `listener` now, and after each change of any of `keys`.
    * @param {(keyof State)[]} keys
    * @param {(state: State) => void} listener
+   * @param {AbortSignal} [signal] Ends the subscription.
    */
-  subscribe(keys, listener) {
-    this.#subscriptions.push({ keys, listener });
+  subscribe(keys, listener, signal) {
+    const subscription = { keys, listener };
+    this.#subscriptions.push(subscription);
+    signal?.addEventListener(
+      "abort",
+      () => (this.#subscriptions = this.#subscriptions.filter((it) => it !== subscription)),
+    );
     listener(this.state);
   }
 }

@@ -62,6 +62,15 @@ function renderRobotList(title, robots) {
   return robots.length > 0 && details(tags.summary(`${title} (${robots.length})`), p(robots.join(", ")));
 }
 
+/** @param {Incident} incident */
+function describeSuspensions({ store, clock }) {
+  const { summary, origin } = store.state.timeline;
+  const descriptions = summary.suspensions.map(
+    (row) => `${row.robot} (by ${row.suspended_by}, ${clock.formatNear(parseTime(row.suspended_at), origin)})`,
+  );
+  return [...new Set(descriptions)];
+}
+
 /**
  * @param {Incident} incident
  * @returns {Verdict}
@@ -83,6 +92,7 @@ export function describeCoverage(incident) {
     `${summary.selected.length} selected`,
     summary.unlocated.length > 0 && `${summary.unlocated.length} of unknown location`,
     elsewhere.size > 0 && `${elsewhere.size} elsewhere`,
+    summary.suspended.length > 0 && `${summary.suspended.length} suspended`,
     formatCount(summary.event_count, "event"),
   ];
   return {
@@ -95,6 +105,7 @@ export function describeCoverage(incident) {
         renderRobotList("Covered and selected", present),
         renderRobotList("Covered and elsewhere", summary.elsewhere),
         renderRobotList("Location unknown, so possibly in the area", summary.unlocated),
+        renderRobotList("Suspended, so not covered", describeSuspensions(incident)),
         renderPrioritizeButton(incident),
       ),
       isFuture && p({ class: "callout warning" }, "The window is in the future. Check the date."),

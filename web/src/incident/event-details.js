@@ -1,7 +1,7 @@
 // Everything that is recorded about one event.
 
-import { postJson } from "../core/api.js";
-import { formatReference, isBridged, labelEvent } from "../core/events.js";
+import { ApiError, postJson } from "../core/api.js";
+import { Flag, formatReference, isBridged, labelEvent } from "../core/events.js";
 import { describeClockError } from "../core/format.js";
 import { CITATION_PROBLEMS, TIME_BASES } from "../core/terms.js";
 import { isBounded, parseTime } from "../core/time.js";
@@ -105,6 +105,13 @@ function renderCitations(incident, event, targets) {
       if (delay) row.append(div({ class: "hint" }, `Delay: ${delay}`));
       return row;
     }
+    if (status === "resolved") {
+      return li(
+        { class: "callout" },
+        strong(`${robot ?? "Unknown robot"}:${sequence}`),
+        ", which this answer leaves out",
+      );
+    }
     return li(
       { class: "callout warning", "data-pending": status === "pending" },
       strong(`${robot ?? "Unknown robot"}:${sequence}`),
@@ -129,19 +136,48 @@ function renderEffects(incident, title, effects) {
 }
 
 /**
+ * Shows what the timeline has of an event that the cluster does not explain to this user, or else throws `error`.
+ * @param {Incident} incident
+ * @param {string} reference
+ * @param {unknown} error
+ */
+function renderForeignEvent(incident, reference, error) {
+  const { timeline } = incident.store.state;
+  const index = timeline.findEvent(reference);
+  const isUnknownRobot = error instanceof ApiError && error.message.startsWith("unknown robot");
+  if (!isUnknownRobot || index === null || !(timeline.flags[index] & Flag.CONTEXT)) throw error;
+  const label = timeline.getLabel(index);
+  return [
+    section(
+      div({ class: "event-title row" }, strong(label.type), span({ class: "muted" }, label.actor)),
+      p(
+        { class: "callout" },
+        "This event is cited from a site that you may not read. Its payload and its causes are withheld.",
+      ),
+    ),
+    renderEffects(incident, "Reactions in this answer", timeline.listEffects(index, EdgeKind.CITED)),
+  ];
+}
+
+/**
  * @param {Incident} incident
  * @param {string} reference
  * @param {AbortSignal} signal
  */
 export async function renderEventDetails(incident, reference, signal) {
-  const { event, targets } = await fetchEvent(reference, signal);
+  let event, targets;
+  try {
+    ({ event, targets } = await fetchEvent(reference, signal));
+  } catch (error) {
+    return renderForeignEvent(incident, reference, error);
+  }
   const schema = await findSchema(incident, event, signal);
   const { timeline } = incident.store.state;
   const index = timeline.findEvent(reference);
   const listEffects = (/** @type {number} */ kind) => (index === null ? [] : timeline.listEffects(index, kind));
   return [
     renderSummary(incident, event),
-    renderPayload(event, schema),
+    await renderPayload(event, schema, signal),
     renderCitations(incident, event, targets),
     renderEffects(incident, "Reactions in this answer", listEffects(EdgeKind.CITED)),
     renderEffects(incident, "Matched to it by the bridge", listEffects(EdgeKind.MATCHED_BY_BRIDGE)),

@@ -4,6 +4,7 @@ import { postRequest } from "../core/api.js";
 import { formatCount } from "../core/format.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { saveFile } from "../ui/download.js";
+import { keepDraft } from "../ui/drafts.js";
 import { showNotification } from "../ui/notification.js";
 import { renderWarnings } from "../ui/warning-list.js";
 import { renderActionButton, renderIconButton } from "../ui/widgets.js";
@@ -67,6 +68,7 @@ export function renderExportButton(incident) {
     maxlength: 200,
   });
   const note = textarea({ rows: 3, maxlength: 20_000, placeholder: "Optional. The report marks it as your account." });
+  [title, note].forEach((field) => keepDraft(field, [incident.userName, "report", field.tagName, selection]));
   const [verdict, reportDescription] = [div({ class: "warning-list", role: "status" }), p({ class: "muted" })];
   const openDialog = () => {
     setChildren(verdict, !isPath && renderWarnings(store.state.timeline.summary.warnings));
@@ -94,6 +96,7 @@ export function renderExportButton(incident) {
     const contents = {
       title: title.value,
       note: note.value,
+      focus: store.state.timeline.findEvent(store.state.firstMatch) === null ? null : store.state.firstMatch,
       events: store.state.pins ? listKeyReferences(store.state) : null,
     };
     const response = await postRequest("report", { selection, contents });

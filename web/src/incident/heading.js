@@ -1,5 +1,6 @@
 // The question in words, and the actions on the whole investigation.
 
+import { renderCaseControls, renderOpenCaseButton } from "../cases/dialogs.js";
 import { formatDuration } from "../core/format.js";
 import { formatSelectionLink } from "../core/route.js";
 import { parseTime } from "../core/time.js";
@@ -9,7 +10,7 @@ import { showNotification } from "../ui/notification.js";
 import { renderActionButton } from "../ui/widgets.js";
 import { renderExportButton } from "./export-dialog.js";
 import { renderHoldButton } from "./hold.js";
-import { writeViewLink } from "./view-link.js";
+import { formatPins, writeViewLink } from "./view-link.js";
 
 /**
  * @import { Selection } from "../core/api-types.js"
@@ -35,7 +36,7 @@ function describeWindow({ selection, clock }) {
 
 /** @param {Incident} incident */
 export function renderHeading(incident) {
-  const { selection, bundleName, isPath } = incident;
+  const { store, selection, bundleName, isPath, caseName } = incident;
   const title = isPath ? "Proof of a hash path" : describeSelection(selection);
   document.title = `${title} · cbb`;
   const copyLink = async () => {
@@ -43,15 +44,22 @@ export function renderHeading(incident) {
     await navigator.clipboard.writeText(location.href);
     showNotification("Copied the link to this view. It holds no credential.");
   };
+  const editLink = a("Edit question");
+  store.subscribe(
+    ["pins"],
+    ({ pins }) => (editLink.href = formatSelectionLink("/", selection, { pin: formatPins(pins) })),
+  );
   return div(
     { class: "incident-heading row" },
-    h1(title),
+    h1(caseName && `${caseName}: `, title),
     !isPath && span({ class: "muted" }, describeWindow(incident)),
-    !bundleName && a({ href: formatSelectionLink("/", selection) }, "Edit question"),
+    !bundleName && editLink,
     div(
       { class: "row push-right" },
       renderActionButton("Copy link", copyLink),
-      !bundleName && renderHoldButton(incident),
+      caseName
+        ? renderCaseControls(incident, caseName)
+        : !bundleName && [renderHoldButton(incident), ...renderOpenCaseButton(incident)],
       renderExportButton(incident),
     ),
   );

@@ -9,6 +9,7 @@ import { fetchZones } from "../map/zones.js";
 import { showNotification } from "../ui/notification.js";
 import { TimelineDecoder } from "./columns.js";
 import { EdgeKind, Timeline } from "./model.js";
+import { followRange } from "./state.js";
 
 /**
  * @import { Selection, Summary } from "../core/api-types.js"
@@ -127,7 +128,7 @@ export async function reloadIfChanged(incident, isFullCheck) {
   if (store.state.timeline !== previous) return false;
   const isChanged =
     serializeVerdicts(timeline.summary) !== verdicts || String(countOpenItems(timeline)) !== String(openCounts);
-  store.update({ timeline: isChanged ? timeline : previous, checkedAt });
+  store.update(isChanged ? { timeline, range: followRange(store.state, timeline), checkedAt } : { checkedAt });
   const arrived = robots.filter((robot) => timeline.summary.covered.includes(robot));
   const subject = arrived.length === 1 ? `${arrived[0]} is` : `${formatCount(arrived.length, "robot")} are`;
   if (arrived.length > 0) showNotification(`${subject} now covered. The timeline is up to date.`);

@@ -30,6 +30,7 @@ import { isBounded, parseTime } from "../core/time.js";
  * @property {Summary} summary
  * @property {string} origin
  * @property {string[]} types
+ * @property {string[]} sensor_types
  * @property {string[]} time_bases
  * @property {TrackHeader[]} lanes
  * @property {number[]} key_events

@@ -3,6 +3,7 @@
 import { Store } from "../core/store.js";
 import { SiteClock } from "../core/time.js";
 import { renderReplay } from "../map/replay.js";
+import { renderSignalPanel } from "../signals/panel.js";
 import { renderTimelinePanel } from "../timeline/panel.js";
 import { tags } from "../ui/dom.js";
 import { renderCoverage } from "./coverage.js";
@@ -42,6 +43,8 @@ export async function renderIncidentPage(caller, question, answer, parameters, s
     selection: { ...question, date: null, from: trimFraction(from), to: trimFraction(to) },
     clock: new SiteClock(timeZone),
     bundleName: caller.bundle ? caller.name : null,
+    caseName: caller.bundle ? null : parameters.get("case"),
+    userName: caller.name,
     isPath: caller.bundle?.is_path ?? false,
     schemas: new Map(),
     signal,
@@ -59,6 +62,7 @@ export async function renderIncidentPage(caller, question, answer, parameters, s
       renderEventBrowser(incident),
       renderReplay(incident, zones),
       renderInspector(incident),
+      renderSignalPanel(incident),
     ),
   );
 }

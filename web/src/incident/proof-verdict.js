@@ -12,7 +12,7 @@ import { tags } from "../ui/dom.js";
 /** @typedef {{error: string | null, proven: string[], attested: string[], unwitnessed: string[], missing: string[]}} Verification */
 
 const { button, code, div, h2, li, p, ul } = tags;
-/** The waits before each further check of a proof that witnesses have not seen yet. */
+/** The waits before each further check of a proof that witnesses have not seen yet. A failure repeats the last. */
 const RECHECK_DELAYS_MS = [10_000, 30_000, 120_000];
 
 /**
@@ -65,10 +65,14 @@ export function watchProof({ store, selection, bundleName, signal: pageSignal },
       details: p("Verifying…"),
     });
     try {
-      for (const delayMs of [...(bundleName ? [] : RECHECK_DELAYS_MS), null]) {
+      for (let checkCount = 0; ; checkCount++) {
         const verdict = describeVerification(await postJson("verify", { selection }, signal), bundleName !== null);
         showVerdict({ ...verdict, checkedAt: Date.now() });
-        if (verdict.tone !== "warning" || delayMs === null || !(await sleep(delayMs, signal))) break;
+        // A bundle does not verify while a required witness is down.
+        const isOpen =
+          verdict.tone === "danger" || (verdict.tone === "warning" && checkCount < RECHECK_DELAYS_MS.length);
+        const delayMs = RECHECK_DELAYS_MS[Math.min(checkCount, RECHECK_DELAYS_MS.length - 1)];
+        if (bundleName !== null || !isOpen || !(await sleep(delayMs, signal))) break;
       }
     } catch (error) {
       const { message } = /** @type {Error} */ (error);

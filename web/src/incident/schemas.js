@@ -1,5 +1,6 @@
 // Finds the schema of an event's payload. The timeline has only those of the selected robots, for its window.
 
+import { ApiError, getJson } from "../core/api.js";
 import { Flag, formatReference } from "../core/events.js";
 import { estimateTime, formatRfc3339, parseTime } from "../core/time.js";
 import { decodeBase64, decodeText } from "../payload/text-formats.js";
@@ -26,7 +27,16 @@ async function fetchSchema({ selection, schemas }, event, signal) {
   const from = formatRfc3339(Math.floor(Math.max(parseTime(event.earliest), time - MAX_MARGIN_MS)));
   const to = formatRfc3339(Math.ceil(Math.min(parseTime(event.latest), time + MAX_MARGIN_MS)));
   const question = { ...selection, from, to, zones: [], near: null, robots: [event.robot], types: [event.type] };
-  const json = (await fetchTimeline(question, signal)).findSchema(event);
+  const timeline = await fetchTimeline(question, signal).catch(async (error) => {
+    if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+    // The event is cited from another site.
+    /** @type {{robots: {name: string, site: string}[]}} */
+    const { robots } = await getJson("robots", {}, signal);
+    const site = robots.find(({ name }) => name === event.robot)?.site;
+    if (!site) throw error;
+    return fetchTimeline({ ...question, site }, signal);
+  });
+  const json = timeline.findSchema(event);
   if (json) schemas.set(event.hash, json);
   return json;
 }

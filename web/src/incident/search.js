@@ -3,6 +3,7 @@
 import { postJson } from "../core/api.js";
 import { formatEventLink, labelEvent } from "../core/events.js";
 import { formatCount } from "../core/format.js";
+import { clamp } from "../core/math.js";
 import { DAY_MS, formatRfc3339, HOUR_MS, parseTime } from "../core/time.js";
 import { isComplete } from "../core/warnings.js";
 import { AsyncRegion } from "../ui/async-region.js";
@@ -18,6 +19,8 @@ import { createRowRenderer } from "./event-row.js";
 
 const { a, button, datalist, div, form, input, li, option, p, select, span, ul } = tags;
 const MATCH_LIMIT = 200;
+/** No robot is covered up to the present, so a period that reaches past it ends this long ago. */
+const COVERAGE_DELAY_MS = 10_000;
 
 /** @type {Record<string, {name: string, marginMs: number} | undefined>} */
 const PERIODS = {
@@ -33,11 +36,13 @@ const PERIODS = {
  */
 function buildRequest({ selection }, { text, field, type, robot, period }) {
   const marginMs = PERIODS[period]?.marginMs;
+  const windowEnd = parseTime(selection.to);
+  const end = Math.min(windowEnd + (marginMs ?? 0), Date.now() - COVERAGE_DELAY_MS);
   return {
     selection: {
       site: selection.site,
       from: marginMs ? formatRfc3339(parseTime(selection.from) - marginMs) : selection.from,
-      to: marginMs ? formatRfc3339(parseTime(selection.to) + marginMs) : selection.to,
+      to: end > windowEnd ? formatRfc3339(end) : selection.to,
       robots: robot ? [robot] : [],
       types: type ? [type] : [],
     },
@@ -48,10 +53,41 @@ function buildRequest({ selection }, { text, field, type, robot, period }) {
 }
 
 /**
+ * Returns the matches, and a sentence about them. If there are too many, it returns those around the timeline's cursor.
  * @param {Incident} incident
- * @param {SearchResult} result
+ * @param {SearchTerms} terms
+ * @param {AbortSignal} signal
  */
-function renderMatches(incident, { events, truncated, warnings }) {
+async function fetchMatches(incident, terms, signal) {
+  const [request, { timeline, cursor }] = [buildRequest(incident, terms), incident.store.state];
+  const [from, to] = [request.selection.from, request.selection.to].map(parseTime);
+  const formatTime = (/** @type {number} */ time) => incident.clock.formatNear(time, timeline.origin, 0);
+  const isShortened = to < parseTime(incident.selection.to) + (PERIODS[terms.period]?.marginMs ?? 0) - 1;
+  const period = isShortened ? ` until ${formatTime(to)}` : "";
+  /** @type {SearchResult} */
+  const result = await postJson("search", request, signal);
+  if (!result.truncated) return { ...result, title: formatCount(result.events.length, "matching event") + period };
+
+  const pivot = clamp(timeline.origin + cursor, from + 1, to - 1);
+  /** @type {(bound: object, isBefore: boolean) => Promise<SearchResult>} */
+  const searchHalf = (bound, isBefore) => {
+    const selection = { ...request.selection, ...bound };
+    return postJson("search", { ...request, selection, limit: MATCH_LIMIT / 2, newest_first: isBefore }, signal);
+  };
+  const pivotText = formatRfc3339(pivot);
+  const halves = await Promise.all([searchHalf({ to: pivotText }, true), searchHalf({ from: pivotText }, false)]);
+  const matches = [...halves[0].events.toReversed(), ...halves[1].events];
+  const events = [...new Map(matches.map((event) => [event.hash, event])).values()];
+  const warnings = [...new Map(halves.flatMap((half) => half.warnings).map((item) => [item.message, item])).values()];
+  const title = `The ${events.length} events around ${formatTime(pivot)}; there are more. Move the cursor and search again for others.`;
+  return { events, warnings, title };
+}
+
+/**
+ * @param {Incident} incident
+ * @param {Awaited<ReturnType<typeof fetchMatches>>} matches
+ */
+function renderMatches(incident, { events, warnings, title }) {
   const [{ timeline }, renderRow] = [incident.store.state, createRowRenderer(incident)];
   const rows = events.map((event) => {
     const label = labelEvent(event);
@@ -70,11 +106,8 @@ function renderMatches(incident, { events, truncated, warnings }) {
       ),
     );
   });
-  const count = truncated
-    ? `The first ${events.length} events; there are more`
-    : formatCount(events.length, "matching event");
   return [
-    p({ class: "hint", role: "status", "data-pending": !isComplete(warnings) }, count),
+    p({ class: "hint", role: "status", "data-pending": !isComplete(warnings) }, title),
     renderWarnings(warnings),
     ul({ "aria-label": "Matches" }, rows),
   ];
@@ -129,11 +162,14 @@ export function renderSearch(incident) {
       timeline.summary.selected.map((value) => option({ value })),
     );
   });
-  store.subscribe(["search"], ({ search }) => {
+  store.subscribe(["search"], async ({ search }) => {
     if (!search) return;
-    results.load("Searching", async (signal) =>
-      renderMatches(incident, await postJson("search", buildRequest(incident, search), signal)),
+    await results.load("Searching", async (signal) =>
+      renderMatches(incident, await fetchMatches(incident, search, signal)),
     );
+    // On a small screen the form fills the panel.
+    results.element.querySelector(":scope > :first-child")?.scrollIntoView({ block: "nearest" });
+    results.element.querySelector("li")?.scrollIntoView({ block: "nearest" });
   });
   const submitButton = button({ type: "submit" }, "Find events");
   return div(

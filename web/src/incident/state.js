@@ -24,7 +24,9 @@ import { DAY_MS } from "../core/time.js";
  * @property {boolean} isComparing Whether the next selection sets `other`.
  * @property {string[]} path The hash path between the two.
  * @property {string[] | null} pins The key events, once the user has changed the suggested ones.
+ * @property {string | null} firstMatch The event that has opened the case.
  * @property {string[]} hiddenTypes
+ * @property {string[] | null} signals The sensors and plots, once the user has changed the suggested ones.
  * @property {TimeAxis} axis
  * @property {TimeRange} range What the timeline shows.
  * @property {number} cursor The instant that the map shows.
@@ -40,6 +42,8 @@ import { DAY_MS } from "../core/time.js";
  * @property {Selection} selection With RFC 3339 times.
  * @property {SiteClock} clock
  * @property {string | null} bundleName The file, if there is no cluster.
+ * @property {string | null} caseName The case that has the pins and the notes.
+ * @property {string} userName
  * @property {boolean} isPath Whether that file proves only one hash path.
  * @property {Map<string, string>} schemas The schemas that were looked up, by the hash of their event.
  * @property {AbortSignal} signal Aborts when the page is left.
@@ -70,6 +74,30 @@ export function getFocusRange(state) {
   const margin = Math.max(0.18 * (last - first), duration / 50);
   if (keyTimes.length === 0) return extent;
   return [Math.max(first - margin, extent[0] - duration / 20), Math.min(last + margin, extent[1] + duration / 20)];
+}
+
+/**
+ * Returns the range of a timeline that the user has not moved, and the time of its selected or first key event.
+ * @param {Pick<IncidentState, "timeline" | "pins" | "axis" | "event">} state
+ */
+export function getInitialView(state) {
+  const { timeline, event } = state;
+  const focusedIndex = timeline.findEvent(event) ?? listKeyEvents(state).at(0);
+  const cursor = focusedIndex === undefined ? timeline.extent[1] : timeline.times.causal[focusedIndex];
+  return { range: revealTime(getFocusRange(state), cursor), cursor };
+}
+
+/**
+ * Returns the range for `timeline`, which replaces that of `state`. It follows late events unless the user has moved it.
+ * @param {IncidentState} state
+ * @param {Timeline} timeline
+ */
+export function followRange(state, timeline) {
+  // A link rounds the range.
+  const isShown = (/** @type {TimeRange} */ range) =>
+    range.every((time, end) => Math.abs(time - state.range[end]) < 0.01);
+  const isUnmoved = isShown(getFocusRange(state)) || isShown(getInitialView(state).range);
+  return isUnmoved ? getInitialView({ ...state, timeline }).range : state.range;
 }
 
 /**

@@ -1,7 +1,7 @@
 // Keeps the view state in the URL, so that the address bar always holds a link to what is shown.
 
 import { formatSelectionLink } from "../core/route.js";
-import { getFocusRange, listKeyEvents, revealTime } from "./state.js";
+import { getInitialView } from "./state.js";
 
 /**
  * @import { Timeline } from "./model.js"
@@ -33,8 +33,7 @@ export function parseViewState(timeline, parameters) {
   const axis = parameters.get("clock") === "robot" ? "robot" : "causal";
   const pins = parameters.has("pin") ? parameters.getAll("pin") : null;
   const event = parameters.get("event");
-  const focusedIndex = timeline.findEvent(event) ?? listKeyEvents({ timeline, pins }).at(0);
-  const focusedTime = focusedIndex === undefined ? timeline.extent[1] : timeline.times.causal[focusedIndex];
+  const initialView = getInitialView({ timeline, pins, axis, event });
   const [start, end] = parseNumbers(parameters.get("view"));
   const [mapX, mapY, mapSpan] = parseNumbers(parameters.get("map"));
   const terms = Object.fromEntries(SEARCH_KEYS.map((key) => [key, parameters.get(`search_${key}`) ?? ""]));
@@ -45,10 +44,12 @@ export function parseViewState(timeline, parameters) {
     isComparing: false,
     path: [],
     pins,
+    firstMatch: null,
     hiddenTypes: parameters.getAll("hide"),
+    signals: parameters.has("show") ? parameters.getAll("show").filter(Boolean) : null,
     axis,
-    range: start < end ? [start, end] : revealTime(getFocusRange({ timeline, pins, axis }), focusedTime),
-    cursor: parseNumbers(parameters.get("at")).at(0) ?? focusedTime,
+    range: start < end ? [start, end] : initialView.range,
+    cursor: parseNumbers(parameters.get("at")).at(0) ?? initialView.cursor,
     mapViewport: mapSpan > 0 ? [mapX, mapY, mapSpan] : null,
     pollCount: 0,
     checkedAt: Date.now(),
@@ -56,10 +57,19 @@ export function parseViewState(timeline, parameters) {
   };
 }
 
+/**
+ * Returns the values of the parameter `pin`. One empty value tells "no key events" from "the suggested ones".
+ * @param {string[] | null} pins
+ */
+export function formatPins(pins) {
+  return pins?.length === 0 ? [""] : pins;
+}
+
 /** @param {Incident} incident */
-export function writeViewLink({ store, selection, bundleName }) {
-  const { event, other, axis, range, cursor, mapViewport, pins, hiddenTypes, search } = store.state;
+export function writeViewLink({ store, selection, bundleName, caseName }) {
+  const { event, other, axis, range, cursor, mapViewport, pins, hiddenTypes, signals, search } = store.state;
   const link = formatSelectionLink("/incident", bundleName ? {} : selection, {
+    case: caseName,
     event,
     other,
     clock: axis === "robot" && axis,
@@ -67,9 +77,10 @@ export function writeViewLink({ store, selection, bundleName }) {
     // A rounded time can precede the selected event, and the map would show the pose before it.
     at: String(cursor),
     map: mapViewport && formatNumbers(mapViewport),
-    // One empty value tells "no key events" from "the suggested ones".
-    pin: pins?.length === 0 ? [""] : pins,
+    // A case has the pins itself.
+    pin: !caseName && formatPins(pins),
     hide: hiddenTypes,
+    show: signals?.length === 0 ? [""] : signals,
     ...Object.fromEntries(SEARCH_KEYS.map((key) => [`search_${key}`, search?.[key] ?? null])),
   });
   history.replaceState(null, "", link);
@@ -79,7 +90,7 @@ export function writeViewLink({ store, selection, bundleName }) {
 export function synchronizeViewLink(incident) {
   let timer = 0;
   incident.store.subscribe(
-    ["event", "other", "axis", "range", "cursor", "mapViewport", "pins", "hiddenTypes", "search"],
+    ["event", "other", "axis", "range", "cursor", "mapViewport", "pins", "hiddenTypes", "signals", "search"],
     () => {
       clearTimeout(timer);
       const { hash } = location;

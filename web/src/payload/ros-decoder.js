@@ -119,6 +119,7 @@ class MessageReader {
     const length = arrayLength === "variable" ? Number(this.readValue("uint32", depth)) : arrayLength;
     this.remainingFieldCount -= length || 1;
     if (this.remainingFieldCount < 0) throw new Error("the schema describes more values than the payload can hold");
+    if (length !== null && type === "uint8") return this.bytes.subarray(this.consumeBytes(length), this.offset);
     return length === null ? this.readValue(type, depth) : Array.from({ length }, () => this.readValue(type, depth));
   }
 }

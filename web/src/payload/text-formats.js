@@ -2,10 +2,15 @@
 
 const HEX_ROW_BYTES = 8;
 const MAX_INDENT_DEPTH = 32;
+const MAX_LISTED_BYTES = 256;
 
 /** @param {string} text */
 export function decodeBase64(text) {
-  return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+  const characters = atob(text);
+  // For an image, this is many times faster than `Uint8Array.from`.
+  const bytes = new Uint8Array(characters.length);
+  for (let index = 0; index < bytes.length; index++) bytes[index] = characters.charCodeAt(index);
+  return bytes;
 }
 
 /**
@@ -66,6 +71,10 @@ export function formatMessage(message, indent = "") {
   const lines = Object.entries(message).map(([name, value]) => {
     const prefix = `${indent}${Array.isArray(message) ? "-" : `${name}:`}`;
     if (typeof value !== "object") return `${prefix} ${formatScalar(value)}`;
+    if (value instanceof Uint8Array) {
+      const rest = value.length > MAX_LISTED_BYTES ? `, … ${value.length - MAX_LISTED_BYTES} more` : "";
+      return `${prefix} [${value.subarray(0, MAX_LISTED_BYTES).join(", ")}${rest}]`;
+    }
     if (Array.isArray(value) && typeof value[0] !== "object")
       return `${prefix} [${value.map(formatScalar).join(", ")}]`;
     return `${prefix}\n${formatMessage(value, `${indent}  `)}`;

@@ -1,13 +1,15 @@
 // An event's payload, in each format that applies to it.
 
 import { formatBytes } from "../core/format.js";
+import { CanvasSurface } from "../ui/canvas-surface.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { saveFile } from "../ui/download.js";
 import { createSwitch } from "../ui/widgets.js";
-import { decodeRosMessage } from "./ros-decoder.js";
+import { decodeWithSchema } from "./message.js";
+import { decodeReading, paintReading } from "./reading.js";
 import { decodeBase64, decodeText, formatHex, formatMessage, indentJson } from "./text-formats.js";
 
-/** @import { ChannelSchema, EventRow } from "../core/api-types.js" */
+/** @import { EventRow } from "../core/api-types.js" */
 
 /** @typedef {{json: string | undefined, caveat?: string}} PayloadSchema The payload of a schema entry. */
 
@@ -15,33 +17,33 @@ const { button, div, h3, p, pre, section } = tags;
 const MAX_SHOWN_CHARACTERS = 100_000;
 
 /**
- * Returns the message as text, or `null` if the schema is for JSON.
- * @param {Uint8Array} bytes
- * @param {string} schemaJson The payload of the event type's schema entry.
+ * Returns a drawing of an image or a laser scan, and nothing for another payload.
+ * @param {Uint8Array<ArrayBuffer>} bytes
+ * @param {string | undefined} schemaJson
+ * @param {AbortSignal} signal
  */
-function decodeWithSchema(bytes, schemaJson) {
-  /** @type {ChannelSchema} */
-  const { message_encoding: encoding, schema } = JSON.parse(schemaJson);
-  if (!schema || encoding === "json") return null;
-  if (!["cdr ros2msg", "ros1 ros1msg"].includes(`${encoding} ${schema.encoding}`)) {
-    throw new Error(
-      `${encoding} messages with a ${schema.encoding} schema are not supported; export MCAP to read them`,
-    );
-  }
-  const definition = new TextDecoder().decode(decodeBase64(schema.data_base64));
-  const message = decodeRosMessage(bytes, { name: schema.name, definition, isCdr: encoding === "cdr" });
-  return `# ${schema.name}\n${formatMessage(message)}`;
+async function renderReading(bytes, schemaJson, signal) {
+  const reading = await decodeReading(bytes, schemaJson);
+  if (!reading) return null;
+  const element = tags.canvas({ class: "reading", role: "img", "aria-label": reading.description });
+  /** @type {CanvasSurface} */
+  const surface = new CanvasSurface(element, () => paintReading(surface, reading), signal);
+  return element;
+}
+
+/** @param {EventRow} event */
+function describeAbsentPayload({ payload_base64: text, payload_deferred: isDeferred }) {
+  if (isDeferred) return "Deferred: it is still on the robot, or gone. Its digest is in the chain.";
+  return text === null ? "Withheld or expired. Its digest is still in the chain." : "Empty.";
 }
 
 /**
  * @param {EventRow} event
  * @param {PayloadSchema} schema
+ * @param {AbortSignal} signal
  */
-export function renderPayload(event, { json: schemaJson, caveat }) {
-  if (!event.payload_base64) {
-    const text = event.payload_base64 === null ? "Withheld or expired. Its digest is still in the chain." : "Empty.";
-    return section(h3("Payload"), p({ class: "muted" }, text));
-  }
+export async function renderPayload(event, { json: schemaJson, caveat }, signal) {
+  if (!event.payload_base64) return section(h3("Payload"), p({ class: "muted" }, describeAbsentPayload(event)));
   const bytes = decodeBase64(event.payload_base64);
   const text = decodeText(bytes);
   /** @type {Record<string, string | null>} */
@@ -51,9 +53,11 @@ export function renderPayload(event, { json: schemaJson, caveat }) {
     Text: text,
     Hex: formatHex(bytes.subarray(0, MAX_SHOWN_CHARACTERS / 4)),
   };
-  let schemaProblem = null;
+  let [schemaProblem, drawing] = /** @type {(HTMLElement | null)[]} */ ([null, null]);
   try {
-    formats.ROS = schemaJson ? decodeWithSchema(bytes, schemaJson) : null;
+    const message = decodeWithSchema(bytes, schemaJson);
+    formats.ROS = message && `# ${message.name}\n${formatMessage(message.fields)}`;
+    drawing = await renderReading(bytes, schemaJson, signal);
   } catch (error) {
     schemaProblem = p({ class: "callout warning" }, `Not decoded: ${/** @type {Error} */ (error).message}.`);
   }
@@ -84,6 +88,7 @@ export function renderPayload(event, { json: schemaJson, caveat }) {
     ),
     caveat && p({ class: "callout warning" }, caveat),
     schemaProblem,
+    drawing,
     output,
   );
 }

@@ -17,6 +17,7 @@ const BIN_WIDTH_PX = 3;
 const TICK_HEIGHT = 8;
 const MAX_BAR_HEIGHT = 13;
 const HATCH_SPACING_PX = 8;
+const MAX_LABEL_SUFFIX_WIDTH = 56;
 
 /**
  * Returns the bounds of the wall clock's error in the middle of `track`.
@@ -142,7 +143,12 @@ export function paintRowNames(layout, rows) {
     const isSelected = layout.selectedEvents.some((index) => layout.getRow(index) === row);
     const isIncomplete = row.missingSpans.length > 0;
     const clockError = state.axis === "robot" && row.track ? formatClockError(getClockError(layout, row.track)) : "";
-    const suffix = `${isIncomplete ? "▲ " : ""}${clockError || (row.isPartial ? "partial" : "")}`.trim();
+    // A long error would displace the name, so it goes into the track.
+    const isErrorInLabel = surface.measureText(clockError, {}).width <= MAX_LABEL_SUFFIX_WIDTH;
+    if (!isErrorInLabel)
+      surface.drawText(clockError, [surface.width - 8, y], { color: "muted", align: "right", hasOutline: true });
+    const suffix =
+      `${isIncomplete ? "▲ " : ""}${(isErrorInLabel && clockError) || (row.isPartial ? "partial" : "")}`.trim();
     const maxWidth = LABEL_WIDTH - 26 - surface.measureText(suffix, {}).width;
     const color = isSelected ? "accent" : row.hasKeyEvent ? "text" : "muted";
     surface.drawText(row.name, [12, y], {

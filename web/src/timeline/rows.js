@@ -56,6 +56,7 @@ export function arrangeRows(state) {
   const spansByRobot = Map.groupBy(timeline.missingSpans, (span) => span.robot);
   const selectedRobots = new Set(timeline.summary.selected);
   const unlocatedRobots = new Set(timeline.summary.unlocated);
+  const suspendedRobots = new Set(timeline.summary.suspended);
   const describeLocation = (/** @type {string} */ robot) => (unlocatedRobots.has(robot) ? "location unknown" : null);
   const trackRows = timeline.tracks.map((track) => ({
     name: track.actor,
@@ -65,7 +66,7 @@ export function arrangeRows(state) {
     missingSpans: spansByRobot.get(track.robot) ?? [],
   }));
   const silentRows = [...new Set([...spansByRobot.keys(), ...selectedRobots])]
-    .filter((robot) => !tracksByRobot.has(robot))
+    .filter((robot) => !tracksByRobot.has(robot) && !suspendedRobots.has(robot))
     .map((name) => ({
       name,
       note: describeLocation(name),

@@ -121,6 +121,20 @@ export function readCanvasTexts(scope) {
 }
 
 /**
+ * Returns the red, green and blue of each opaque pixel of the canvas inside `scope`, row by row, after its next paint.
+ * @param {Locator} scope
+ */
+export function readCanvasColors(scope) {
+  return scope.locator("canvas").evaluate(async (/** @type {HTMLCanvasElement} */ canvas) => {
+    await new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)));
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    const { data } = context.getImageData(0, 0, canvas.width, canvas.height);
+    const pixels = Array.from({ length: data.length / 4 }, (_, index) => [...data.subarray(4 * index, 4 * index + 4)]);
+    return pixels.filter((pixel) => pixel.pop() === 255);
+  });
+}
+
+/**
  * Asserts that the canvas inside `scope` draws each of `expectedTexts`.
  * @param {Locator} scope
  * @param {string[]} expectedTexts

@@ -16,6 +16,7 @@ from cbb.investigation import (
     Selection,
     verify_bundle,
 )
+from cbb.scan import ScanResult
 from cbb.stream import EventStream, StreamGap
 
 __all__ = [
@@ -28,6 +29,7 @@ __all__ = [
     "QueryResult",
     "Receipt",
     "Recorder",
+    "ScanResult",
     "Selection",
     "SpoolFullError",
     "StreamGap",

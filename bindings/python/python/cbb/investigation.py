@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
 from cbb import _native
+from cbb.scan import ScanResult
 from cbb.stream import EventStream
 
 if TYPE_CHECKING:
@@ -68,6 +69,8 @@ class QueryResult:
         """Every field of `cbb query --format json` except the events."""
         self.covered: list[str] = self.summary["covered"]
         self.incomplete: list[IncompleteSpan] = self.summary["incomplete"]
+        self.suspended: list[str] = self.summary["suspended"]
+        """The robots that were out of service, and are neither covered nor incomplete."""
         self.findings: list[dict[str, Any]] = self.summary["findings"]
         self.warnings: list[AnswerWarning] = self.summary["warnings"]
         """Each one that is more than a note was also issued as a `RuntimeWarning`."""
@@ -104,6 +107,33 @@ class Client:
         """Return the events of `selection`, with every hash and robot signature checked."""
         return QueryResult(self._connection.run_query(selection.to_json()))
 
+    def scan_events(
+        self,
+        selection: Selection,
+        *,
+        fields: Sequence[str] = (),
+        select: Sequence[str] = (),
+        text: str | None = None,
+        urgent: bool = False,
+        with_payload: bool = False,
+        require_complete: bool = False,
+    ) -> ScanResult:
+        """Return every matching event as an Arrow stream, like `cbb scan`.
+
+        An empty `selection.site` means every site that the caller may read. With
+        `require_complete`, a read of an incomplete scan fails after its last row. Otherwise it
+        issues each warning that is more than a note as a `RuntimeWarning`.
+        """
+        request = {
+            "selection": json.loads(selection.to_json()),
+            "fields": fields,
+            "select": select,
+            "text": text,
+            "urgent": urgent,
+            "payload": with_payload or None,
+        }
+        return ScanResult(self._connection.start_scan(json.dumps(request), require_complete))
+
     def stream_events(
         self,
         *,
@@ -111,6 +141,7 @@ class Client:
         robots: Sequence[str] = (),
         types: Sequence[str] = (),
         fields: Sequence[str] = (),
+        select: Sequence[str] = (),
         urgent: bool = False,
         start: datetime | str | None = None,
         cursor: str | None = None,
@@ -127,6 +158,7 @@ class Client:
             "robot": robots,
             "type": types,
             "field": fields,
+            "select": select,
             "urgent": urgent,
             "from": start.isoformat() if isinstance(start, datetime) else start,
             "cursor": cursor,

@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::destination::start_spinner;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
+use crate::input::parse_duration_seconds;
 use crate::output::{escape_control_characters, print_json};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,6 +29,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 Examples:
   echo '{\"type\": \"brake\", \"zone\": \"dock-7\"}' | cbb agent --robot-dir /tmp/cart-1 --stdio
   cbb agent --robot-dir /var/lib/cbb-robot --socket /run/cbb/agent.sock
+  cbb agent --robot-dir /var/lib/cbb-robot --socket /run/cbb/agent.sock --defer-type camera --capture-on collision
   cbb agent status
   cbb agent pause
   cbb agent resume
@@ -67,6 +69,18 @@ pub struct UploadArguments {
     /// Limit the spool's size [default: from robot.toml]
     #[arg(long, value_name = "BYTES")]
     spool_limit: Option<u64>,
+    /// Sign events of this type at once, and keep their payloads on the robot until a capture; may repeat
+    #[arg(long = "defer-type", value_name = "TYPE")]
+    deferred_types: Vec<String>,
+    /// How long deferred payloads are kept [default: from robot.toml, or 120s]
+    #[arg(long = "defer-for", value_name = "DURATION", value_parser = parse_duration_seconds)]
+    deferral_seconds: Option<u64>,
+    /// Limit the memory of deferred payloads [default: from robot.toml, or 512 MiB]
+    #[arg(long = "defer-limit", value_name = "BYTES")]
+    deferral_limit: Option<u64>,
+    /// At each event of this type, pin all deferred payloads and upload them; may repeat
+    #[arg(long = "capture-on", value_name = "TYPE")]
+    capture_types: Vec<String>,
 }
 
 #[derive(clap::Subcommand)]
@@ -130,9 +144,13 @@ pub fn listen_for_termination() -> std::io::Result<impl Future<Output = ()>> {
 impl UploadArguments {
     /// Starts a boot of the robot in `robot_directory`.
     pub fn open_robot(&self, robot_directory: &Path) -> anyhow::Result<OfflineRobot> {
-        let robot = OfflineRobot::open_with(Platform::system(), robot_directory, |options| {
+        let robot = OfflineRobot::open_with_deferral(Platform::system(), robot_directory, |options, deferral| {
             options.upload_limit_bytes_per_second = self.upload_limit.or(options.upload_limit_bytes_per_second);
             options.spool_limit_bytes = self.spool_limit.unwrap_or(options.spool_limit_bytes);
+            deferral.types.extend_from_slice(&self.deferred_types);
+            deferral.capture_on.extend_from_slice(&self.capture_types);
+            deferral.duration_s = self.deferral_seconds.unwrap_or(deferral.duration_s);
+            deferral.memory_limit_bytes = self.deferral_limit.unwrap_or(deferral.memory_limit_bytes);
         });
         Ok(robot.map_err(classify_client_error)?.with_upload_paused(self.offline).with_writer_thread())
     }
@@ -158,8 +176,12 @@ impl UploadArguments {
         if is_saved || (self.offline && status.is_upload_paused) {
             return ExitStatus::Success;
         }
+        let pinned_payloads = match status.pinned_payload_bytes {
+            0 => String::new(),
+            byte_count => format!(" and {byte_count} bytes of captured payloads"),
+        };
         eprintln!(
-            "error: {} entries are not saved after drain_timeout={:?}, and stay in the spool; {}",
+            "error: {} entries{pinned_payloads} are not saved after drain_timeout={:?}, and stay in the spool; {}",
             status.unsaved_entry_count,
             self.drain_timeout,
             escape_control_characters(status.upload_error.as_deref().unwrap_or("no node has refused them"))

@@ -3,7 +3,7 @@
 use cbb_api::history::JobKind;
 use indicatif::{DecimalBytes, HumanCount};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::CommandResult;
 use crate::input::parse_duration_seconds;
 use crate::output::{ListFormat, print_json, print_line};
@@ -36,7 +36,7 @@ enum Command {
     },
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let Command::Run { older_than, format, .. } = arguments.command;
     let kind = JobKind::Archive { min_age_seconds: older_than.unwrap_or(0) };
     let status = run_rewrite(&context.create_client()?, kind, "Archiving").await?;

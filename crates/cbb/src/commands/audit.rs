@@ -4,7 +4,7 @@ use cbb_api::Request;
 use cbb_api::audit::{AUDIT_PATH, AuditEntryInfo, AuditList, DEFAULT_AUDIT_LIMIT, UnverifiedPeriodInfo};
 use futures::future::join_all;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, escape_control_characters, print_json, print_table, shorten_time};
 
@@ -22,11 +22,11 @@ const MAX_PRINTED_PERIODS: usize = 5;
 Exits with status 3 if entries were changed or removed, cannot be reached, or left with a lost node.
 Periods that no running node has attested, as around a restart, are listed as unverified.")]
 pub struct Arguments {
-    /// Only entries from this RFC 3339 time on
-    #[arg(long, value_name = "TIME")]
+    /// Only entries from this time on: RFC 3339, a date in UTC, or a time before now such as -5min
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, value_parser = crate::relative_time::resolve_time)]
     from: Option<String>,
-    /// Only entries up to this RFC 3339 time
-    #[arg(long, value_name = "TIME")]
+    /// Only entries up to this time
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, value_parser = crate::relative_time::resolve_time)]
     to: Option<String>,
     /// Only this user's entries
     #[arg(long, value_name = "NAME")]
@@ -47,7 +47,7 @@ pub struct Arguments {
     format: ListFormat,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let request = Request::get(AUDIT_PATH)
         .with_parameter("from", arguments.from)
         .with_parameter("to", arguments.to)

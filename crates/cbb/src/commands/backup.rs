@@ -9,7 +9,7 @@ use cbb_api::{Client, Request};
 use cbb_platform::Platform;
 use cbb_server::operations::backup::{Backup, BackupError, save_superseded_state};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{print_line, shorten_time};
 
@@ -53,7 +53,7 @@ fn describe_backup(backup: &Backup) -> String {
     )
 }
 
-pub async fn run_backup(arguments: BackupArguments, context: &Context) -> CommandResult {
+pub async fn run_backup(arguments: BackupArguments, context: &CommandContext) -> CommandResult {
     let client = match &arguments.as_node {
         Some(path) => Client::new(&super::token::build_node_client_config(path)?)?,
         None => context.create_client()?,
@@ -73,7 +73,7 @@ pub async fn run_backup(arguments: BackupArguments, context: &Context) -> Comman
     Ok(if is_complete { ExitStatus::Success } else { ExitStatus::Incomplete })
 }
 
-pub async fn run_restore(arguments: RestoreArguments, context: &Context) -> CommandResult {
+pub async fn run_restore(arguments: RestoreArguments, context: &CommandContext) -> CommandResult {
     match restore_node(&arguments, context).await.map_err(anyhow::Error::downcast::<BackupError>) {
         Ok(()) => Ok(ExitStatus::Success),
         Err(Ok(error @ (BackupError::Io { .. } | BackupError::Control(_) | BackupError::Archive(_)))) => {
@@ -96,7 +96,7 @@ fn check_seed(backup: &Backup, name: &str) -> Result<(), BadInput> {
     }
 }
 
-async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow::Result<()> {
+async fn restore_node(arguments: &RestoreArguments, context: &CommandContext) -> anyhow::Result<()> {
     let (config, platform) = (super::node::load_config(context)?, Platform::system());
     let bytes = std::fs::read(&arguments.file)
         .map_err(|error| BadInput::new(format!("cannot read {}: {error}", arguments.file.display())))?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context as _;
 use cbb_fleet_simulator::{BenchOptions, run_bench};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::CommandResult;
 use crate::scenario::ScenarioArguments;
 
@@ -26,7 +26,7 @@ pub struct Arguments {
     keep: bool,
 }
 
-pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, _: &CommandContext) -> CommandResult {
     let plan = arguments.scenario.load_plan()?;
     let report_file = arguments.scenario.create_report_file()?;
     let parent = arguments.data_dir.unwrap_or_else(std::env::temp_dir);

@@ -1,6 +1,8 @@
 //! `cbb init` and `cbb join`: the files of a node on a real machine.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+pub mod provision;
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 
 use anyhow::Context as _;
@@ -9,7 +11,7 @@ use cbb_platform::Platform;
 use cbb_server::bootstrap::{self, BootstrapError, CLIENT_CONFIG_FILE_NAME, NewNode, TRUST_ROOT_FILE_NAME};
 use cbb_server::config::NodeConfig;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::input::{InvitationArguments, parse_label};
 use crate::output::quote_for_shell;
@@ -23,7 +25,7 @@ struct NodeArguments {
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// The DNS name or IP address at which robots, clients and other nodes reach this machine
-    #[arg(long)]
+    #[arg(long, value_parser = parse_host)]
     host: String,
     /// The node's rack, room or zone; the three copies of data are kept in three different ones
     #[arg(long, value_name = "NAME")]
@@ -67,53 +69,75 @@ pub struct JoinArguments {
     node: NodeArguments,
 }
 
+fn format_address(host: &str, port: u16) -> String {
+    match host.parse::<IpAddr>() {
+        Ok(address) => SocketAddr::new(address, port).to_string(),
+        Err(_) => format!("{host}:{port}"),
+    }
+}
+
+fn parse_host(text: &str) -> anyhow::Result<String> {
+    Ok(text.trim_matches(['[', ']']).to_owned())
+}
+
 impl NodeArguments {
     fn get_config_path(&self) -> PathBuf {
         self.config_dir.join("node.toml")
     }
 
-    fn format_address(&self, port: u16) -> String {
-        match self.host.parse::<IpAddr>() {
-            Ok(address) => SocketAddr::new(address, port).to_string(),
-            Err(_) => format!("{}:{port}", self.host),
+    /// Returns `[::]`, which also accepts IPv4, unless the host has only IPv4 addresses or the machine has no IPv6.
+    fn choose_listen_ip(&self) -> IpAddr {
+        if let Some(address) = self.host.parse().ok().filter(IpAddr::is_loopback) {
+            return address;
         }
+        let is_ipv4_only =
+            (&*self.host, 0).to_socket_addrs().is_ok_and(|mut addresses| addresses.all(|address| address.is_ipv4()));
+        if is_ipv4_only || UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_err() {
+            return Ipv4Addr::UNSPECIFIED.into();
+        }
+        Ipv6Addr::UNSPECIFIED.into()
     }
 
-    /// Writes `node.toml`, unless the directory already belongs to a node.
-    fn write_config(&self) -> anyhow::Result<NewNode> {
-        let listen_ip = match self.host.parse::<IpAddr>() {
-            Ok(address) if address.is_loopback() => address,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
+    /// Returns the node and the text of its `node.toml`, into which `settings` are merged.
+    fn describe_node(&self, settings: &toml::Table) -> anyhow::Result<(NewNode, String)> {
+        let listen_ip = self.choose_listen_ip();
         let [listen_address, api_listen_address] =
             [self.port, self.api_port].map(|port| SocketAddr::new(listen_ip, port).to_string());
         let data_directory = std::path::absolute(&self.data_dir)?.to_string_lossy().into_owned();
-        let text = toml::toml! {
+        let mut table = toml::toml! {
             identity_file = "identity.json"
             data_directory = data_directory
             listen_address = listen_address
 
             [http]
             listen_address = api_listen_address
-        }
-        .to_string();
-        let directory = std::path::absolute(&self.config_dir)?;
-        let config = NodeConfig::parse(&text, &directory)?;
-        bootstrap::check_uninitialized(&config).map_err(BadInput::new)?;
-        let file_system = Platform::system().file_system;
-        let path = directory.join("node.toml");
-        let written =
-            file_system.create_directories(&directory).and_then(|()| file_system.replace_file(&path, text.as_bytes()));
-        written.with_context(|| format!("cannot write {}", path.display()))?;
+        };
+        cbb_cluster::merge_tables(&mut table, settings);
+        let text = table.to_string();
+        let config = NodeConfig::parse(&text, &std::path::absolute(&self.config_dir)?)?;
         let description = NodeDescription {
             name: self.name.clone().unwrap_or_else(|| self.host.clone()),
-            address: self.format_address(self.port),
-            api_address: self.format_address(self.api_port),
+            address: format_address(&self.host, self.port),
+            api_address: format_address(&self.host, self.api_port),
             failure_domain: self.failure_domain.clone(),
             labels: self.labels.iter().cloned().collect(),
         };
-        Ok(NewNode { description, config })
+        Ok((NewNode { description, config }, text))
+    }
+
+    fn replace_config(&self, text: &str) -> anyhow::Result<()> {
+        let (file_system, directory) = (Platform::system().file_system, std::path::absolute(&self.config_dir)?);
+        let path = directory.join("node.toml");
+        let written =
+            file_system.create_directories(&directory).and_then(|()| file_system.replace_file(&path, text.as_bytes()));
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Writes `node.toml`, unless the directory already belongs to a node.
+    fn write_config(&self) -> anyhow::Result<NewNode> {
+        let (node, text) = self.describe_node(&toml::Table::new())?;
+        bootstrap::check_uninitialized(&node.config).map_err(BadInput::new)?;
+        self.replace_config(&text).map(|()| node)
     }
 
     fn print_start_command(&self) {
@@ -124,7 +148,7 @@ impl NodeArguments {
     }
 }
 
-pub async fn run_init(arguments: InitArguments, _: &Context) -> CommandResult {
+pub async fn run_init(arguments: InitArguments, _: &CommandContext) -> CommandResult {
     let (node, directory) = (arguments.node.write_config()?, &arguments.node.config_dir);
     match bootstrap::initialize_cluster(&arguments.fleet, &[node], directory).await {
         Err(BootstrapError::Command(error)) => return Err(BadInput::new(error).into()),
@@ -138,7 +162,7 @@ pub async fn run_init(arguments: InitArguments, _: &Context) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
-pub async fn run_join(arguments: JoinArguments, _: &Context) -> CommandResult {
+pub async fn run_join(arguments: JoinArguments, _: &CommandContext) -> CommandResult {
     let invitation = arguments
         .invitation
         .load()?

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::Context as _;
 use cbb_agent::AgentError;
 use cbb_agent::vda5050::{Bridge, BridgeOptions};
 

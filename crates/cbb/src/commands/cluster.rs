@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use cbb_cluster::{ClusterError, ClusterOptions, Lifetime, LocalCluster};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table};
 
@@ -60,7 +60,7 @@ impl Location {
     }
 }
 
-pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, _: &CommandContext) -> CommandResult {
     match run_command(arguments.command).await {
         Err(error)
             if matches!(

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use clap::CommandFactory;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 
 /// Print a shell completion script
@@ -15,7 +15,7 @@ pub struct Arguments {
     shell: clap_complete::Shell,
 }
 
-pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, _: &CommandContext) -> CommandResult {
     let mut script = Vec::new();
     let mut command = crate::Arguments::command();
     clap_complete::generate(arguments.shell, &mut command, "cbb", &mut script);

@@ -2,9 +2,11 @@
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use cbb_api::access::{CreateApiToken, CreatedTokens, Role, TOKENS_PATH};
+use cbb_api::cases::{CASES_PATH, CaseInfo, CaseList, CreateTrigger, CreatedTrigger, TRIGGERS_PATH};
 use cbb_api::log::{LOG_PATH, LogChange, LogStatus, WitnessInfo};
 use cbb_api::query::{
     EXPORT_PATH, EventRow, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, QueryResponse, ResultSummary,
@@ -16,11 +18,14 @@ use cbb_fleet_simulator::{Incident, Warehouse};
 use cbb_witness::{Witness, WitnessDirectory, WitnessKind, serve_witness};
 use tokio::net::TcpListener;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::print_table;
 
 const WITNESS_NAME: &str = "insurer.example/witness";
+const TRIGGER_NAME: &str = "crash";
+const CASE_TIMEOUT: Duration = Duration::from_secs(120);
+const CASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const TOKEN_LIFETIME_SECONDS: u64 = 24 * 3600;
 
 /// Stage a collision in a simulated warehouse on three local nodes, and investigate it
@@ -35,7 +40,7 @@ pub struct Arguments {
     exit: bool,
 }
 
-pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, _: &CommandContext) -> CommandResult {
     let termination = super::agent::listen_for_termination()?;
     let temporary_directory;
     let directory = match &arguments.data_dir {
@@ -49,7 +54,9 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
         }
     };
     println!("1. Starting three nodes and an insurer's witness in {}", directory.display());
-    let cluster = LocalCluster::start(ClusterOptions::new(std::env::current_exe()?, directory)).await?;
+    let mut options = ClusterOptions::new(std::env::current_exe()?, directory);
+    options.node_settings = "archive.mirror.directory = '../mirror'".parse()?;
+    let cluster = LocalCluster::start(options).await?;
     let outcome = tokio::select! {
         outcome = run_demo(&cluster, arguments.exit) => outcome,
         () = termination => Ok(()),
@@ -61,6 +68,7 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
 async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<()> {
     let client = cluster.client();
     start_witness(cluster).await?;
+    create_trigger(cluster).await?;
     let warehouse = Warehouse::start(client).await?;
     let Incident { selection, offline_robot, .. } = &warehouse.incident;
     let zone = &selection.zones[0];
@@ -86,9 +94,11 @@ async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<(
     ensure!(answer.summary.covered.contains(offline_robot), "expected {offline_robot} to be covered");
 
     let bundle_path = export_and_verify(cluster, &warehouse.incident).await?;
+    let case = wait_for_case(cluster, &selection.site).await?;
+    print_case(&case);
     if !should_exit {
         let link = create_page_link(cluster, &selection.site).await?;
-        println!("\n7. Investigate it yourself. This link signs you in:\n\n  {link}");
+        println!("\n8. Investigate it yourself. This link signs you in:\n\n  {link}");
         print_next_steps(cluster, &warehouse.incident, &bundle_path);
         warehouse.keep_driving().await?;
     }
@@ -115,6 +125,44 @@ async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
     let log_keys = TrustRoot::from_json(&trust_root)?.log.log_keys;
     tokio::spawn(serve_witness(listener, Witness::new(directory, log_keys, WitnessKind::ReadsLeaves)?));
     Ok(())
+}
+
+/// Creates the trigger on collisions, and the directory in which its cases are saved.
+async fn create_trigger(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let mirror = cluster.directory().join("mirror");
+    std::fs::create_dir_all(&mirror).with_context(|| format!("cannot create {}", mirror.display()))?;
+    let request = CreateTrigger {
+        name: TRIGGER_NAME.to_owned(),
+        types: vec!["collision".to_owned()],
+        before_seconds: 20.0,
+        after_seconds: 10.0,
+        ..CreateTrigger::default()
+    };
+    cluster.client().post_json::<CreatedTrigger>(TRIGGERS_PATH, &request).await?;
+    Ok(())
+}
+
+/// Returns the case of `site` once its complete bundle is saved. A cluster that the demo has not created has no mirror.
+async fn wait_for_case(cluster: &LocalCluster, site: &str) -> anyhow::Result<CaseInfo> {
+    let (client, has_mirror) = (cluster.client(), cluster.get_node_config(0).archive.has_mirror());
+    let request = Request::get(CASES_PATH).with_parameter("site", Some(site));
+    let poll = async {
+        loop {
+            let CaseList { cases } = client.fetch_json(&request).await?;
+            if let Some(case) = cases.into_iter().find(|case| case.complete && (case.bundle_saved || !has_mirror)) {
+                return Ok(case);
+            }
+            tokio::time::sleep(CASE_POLL_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout(CASE_TIMEOUT, poll).await.with_context(|| format!("no case was saved in {CASE_TIMEOUT:?}"))?
+}
+
+fn print_case(case: &CaseInfo) {
+    println!("\n7. Meanwhile the trigger {TRIGGER_NAME} has opened the case {} by itself.", case.name);
+    let event_count = case.coverage.as_ref().map_or(0, |coverage| coverage.event_count);
+    let saving = if case.bundle_saved { ", and has saved their encrypted bundle outside the nodes" } else { "" };
+    println!("It holds {event_count} events{saving}.");
 }
 
 async fn fetch_answer(client: &Client, incident: &Incident) -> anyhow::Result<QueryResponse> {
@@ -205,6 +253,7 @@ fn print_next_steps(cluster: &LocalCluster, incident: &Incident, bundle_path: &P
         "  cbb query --site {} --zone {} --from {} --to {}",
         selection.site, selection.zones[0], selection.from, selection.to
     );
+    println!("  cbb case list");
     println!("  cbb explain {}", incident.reaction);
     println!("  cbb verify {} --trust-root {}", bundle_path.display(), cluster.get_trust_root_path().display());
     println!("\nPress Ctrl-C to stop.");

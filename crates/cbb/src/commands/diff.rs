@@ -76,7 +76,10 @@ fn print_difference(difference: &Difference, limit: usize) -> io::Result<()> {
     for ((is_consistent, change, cause), events) in groups {
         let warning = if is_consistent { "" } else { "CONTRADICTION: " };
         print_line(format!("\n{warning}events {change} ({cause}): {}", events.len()))?;
-        print_table(["EVENT", "TYPE", "HASH", "CHANGES"], events.iter().take(limit).map(|it| build_event_row(it)))?;
+        print_table(
+            ["EVENT", "TYPE", "HASH", "CHANGES"],
+            events.iter().take(limit).map(|event| build_event_row(event)),
+        )?;
         if events.len() > limit {
             print_line(format!("and {} more; raise --limit, or use --format json", events.len() - limit))?;
         }
@@ -96,13 +99,17 @@ fn print_changes(title: &str, changes: &[Change], format: fn(&Value) -> String) 
         return Ok(());
     }
     let format = |value: &Value| if value.is_null() { "-".into() } else { format(value) };
-    let rows = changes.iter().map(|it| [it.name.clone(), it.change.into(), format(&it.before), format(&it.after)]);
+    let rows = changes
+        .iter()
+        .map(|change| [change.name.clone(), change.change.into(), format(&change.before), format(&change.after)]);
     print_line("")?;
     print_table([title, "CHANGE", "FIRST", "SECOND"], rows)
 }
 
 fn build_event_row(event: &EventChange) -> [String; 4] {
-    let describe = |it: &Change| format!("{} {} -> {}", it.name, format_value(&it.before), format_value(&it.after));
+    let describe = |change: &Change| {
+        format!("{} {} -> {}", change.name, format_value(&change.before), format_value(&change.after))
+    };
     [
         format!("{}:{}", event.robot, event.sequence),
         event.event_type.clone(),

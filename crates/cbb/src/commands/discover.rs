@@ -4,7 +4,7 @@ use cbb_api::robots::{FLEET_PATH, FleetInfo};
 use cbb_api::{Client, ClientConfig};
 
 use super::token::write_client_config;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 
 /// Update the endpoints and the certificate authority in client.toml after nodes have joined or left
@@ -16,7 +16,7 @@ pub struct Arguments {
     output: Option<std::path::PathBuf>,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let config = context.load_config()?;
     let FleetInfo { endpoints, ca_certificate, .. } = Client::new(&config)?.get_json(FLEET_PATH).await?;
     let config = ClientConfig { endpoints, ca_certificate, ..config };

@@ -10,7 +10,7 @@ use cbb_http::explain::convert_question;
 use super::event_list::EventListReader;
 use super::query::offline::BundleArguments;
 use super::query::table::EventTable;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::destination::Destination;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{ListFormat, escape_control_characters};
@@ -38,10 +38,10 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "other_event")]
     limit: Option<usize>,
     /// Explain the robot's last event that can be at or before this time
-    #[arg(long, value_name = "TIME", conflicts_with = "other_event")]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, value_parser = crate::relative_time::resolve_time, conflicts_with = "other_event")]
     at: Option<String>,
     /// For one event: go back to this time, or by a duration such as 30s
-    #[arg(long, value_name = "TIME|DURATION", conflicts_with = "other_event")]
+    #[arg(long, value_name = "TIME|DURATION", allow_hyphen_values = true, value_parser = crate::relative_time::resolve_time, conflicts_with = "other_event")]
     since: Option<String>,
     /// The date of --at and --since when they are times of day
     #[arg(long, value_name = "YYYY-MM-DD")]
@@ -60,7 +60,7 @@ pub struct Arguments {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let Arguments { event, other_event, limit, at, since, date, types, no_fold, format, .. } = arguments;
     let request = ExplainRequest { event, other_event, limit, at, since, date, types, no_fold, proof: false };
     let write_list = async |mut reader: EventListReader, stdout: &mut Destination| {
@@ -106,7 +106,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
-async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) -> CommandResult {
+async fn write_proof(context: &CommandContext, request: ExplainRequest, path: &Path) -> CommandResult {
     let mut destination = Destination::open(Some(path))?;
     let client = context.create_client()?;
     let download = async |destination: &mut Destination| {

@@ -8,7 +8,7 @@ use cbb_retrieval::{WATERMARK_TIMEOUT, check_unknown_type, repeat_until_watermar
 use cbb_warning::{Warning, WarningKind};
 use indicatif::HumanBytes;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::selection::SelectionArguments;
@@ -40,7 +40,7 @@ pub struct Arguments {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let request = ExportRequest {
         selection: arguments.selection.to_request()?,
         redacted_types: arguments.redacted_types,

@@ -4,7 +4,7 @@ use cbb_api::Request;
 use cbb_api::findings::{ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingList};
 use cbb_format::FindingId;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table};
 use crate::warnings::print_warnings;
@@ -44,7 +44,7 @@ enum Command {
     },
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let client = context.create_client()?;
     if let Some(Command::Annotate { id, text }) = arguments.command {
         let finding: FindingInfo = client.post_json(ANNOTATE_FINDING_PATH, &AnnotateFinding { id, text }).await?;

@@ -2,7 +2,7 @@
 
 use cbb_api::gaps::{ACCEPT_GAP_PATH, AcceptGap, GAPS_PATH, GapInfo, GapList, GapState};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table, shorten_time};
 
@@ -32,7 +32,7 @@ enum Command {
     },
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let client = context.create_client()?;
     let gaps: Vec<GapInfo> = match arguments.command {
         Command::List => client.get_json::<GapList>(GAPS_PATH).await?.gaps,

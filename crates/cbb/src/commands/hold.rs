@@ -1,8 +1,9 @@
 //! `cbb hold`.
 
 use cbb_api::history::{CreateHold, CreatedHold, HOLDS_PATH, HoldInfo, HoldList, RELEASE_HOLD_PATH, ReleaseHold};
+use cbb_api::query::SelectionRequest;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table, shorten_time};
 use crate::selection::SelectionArguments;
@@ -34,14 +35,14 @@ enum Command {
     },
     /// List the holds, released ones included
     List,
-    /// End a hold, so that the retention rules apply to its data again
+    /// End a hold, so that the retention rules apply to its data again. Only its creator or an administrator may
     Release {
         /// The hold's name
         name: String,
     },
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let client = context.create_client()?;
     let holds: Vec<HoldInfo> = match arguments.command {
         Command::List => client.get_json::<HoldList>(HOLDS_PATH).await?.holds,
@@ -49,12 +50,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Command::Create { name, reason, selection } => {
             let request = CreateHold { name, selection: selection.to_request()?, reason };
             let created: CreatedHold = client.post_json(HOLDS_PATH, &request).await?;
-            if !created.expired_robots.is_empty() {
-                eprintln!(
-                    "warning: a part of the selection has already expired, for robots {:?}",
-                    created.expired_robots
-                );
-            }
+            warn_of_expired_robots(&created.expired_robots);
             vec![created.hold]
         }
     };
@@ -68,20 +64,32 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
-fn format_row(hold: HoldInfo) -> [String; 8] {
-    let selection = hold.selection;
-    let lists = [("zone", selection.zones), ("robot", selection.robots), ("type", selection.types)];
+/// Warns that the selection of a new hold has already expired in part for `robots`, if there are any.
+pub fn warn_of_expired_robots(robots: &[String]) {
+    if !robots.is_empty() {
+        eprintln!("warning: a part of the selection has already expired, for robots {robots:?}");
+    }
+}
+
+/// Returns the filters of `selection` in one line.
+pub fn format_filters(selection: &SelectionRequest) -> String {
+    let lists = [("zone", &selection.zones), ("robot", &selection.robots), ("type", &selection.types)];
     let filters: Vec<String> = (lists.into_iter())
-        .flat_map(|(name, values)| values.into_iter().map(move |value| format!("{name}={value}")))
+        .flat_map(|(name, values)| values.iter().map(move |value| format!("{name}={value}")))
         .chain(selection.near.map(|near| format!("near={},{},{}", near.x, near.y, near.radius)))
         .collect();
+    filters.join(" ")
+}
+
+fn format_row(hold: HoldInfo) -> [String; 8] {
+    let (filters, selection) = (format_filters(&hold.selection), hold.selection);
     [
         hold.name,
         if hold.released_at.is_some() { "released" } else { "active" }.into(),
         selection.site,
         shorten_time(&selection.from),
         shorten_time(&selection.to),
-        filters.join(" "),
+        filters,
         hold.created_by,
         hold.reason,
     ]

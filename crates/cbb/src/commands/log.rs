@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use cbb_api::log::{LOG_ENTRIES_PATH, LOG_PATH, LogChange, LogEntryList, LogStatus, MAX_LOG_ENTRY_COUNT, WitnessInfo};
 use cbb_api::{Client, Request};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::input::{parse_duration_seconds, read_text_file};
 use crate::output::{ListFormat, escape_control_characters, print_json, print_line};
@@ -81,7 +81,7 @@ enum Command {
     DisableTimestamps,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let client = context.create_client()?;
     let get_status = || client.get_json::<LogStatus>(LOG_PATH);
     let change = match arguments.command {

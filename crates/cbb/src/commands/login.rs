@@ -8,15 +8,16 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use cbb_api::access::{CALLER_PATH, CallerInfo, LoginSettings};
+use cbb_api::access::{ACCESS_TOKEN_SEPARATOR, CALLER_PATH, CallerInfo, LoginSettings};
 use cbb_api::external::{ExternalClient, parse_secure_url};
 use cbb_api::{ApiError, Client, ClientConfig, ErrorBody, Secret};
 use cbb_platform::Platform;
 use serde::Deserialize;
+use serde_json::{Map, Value, json};
 use tokio::net::TcpListener;
 
 use super::token::write_client_config;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(300);
@@ -42,9 +43,24 @@ struct Callback {
 #[derive(Deserialize)]
 struct TokenResponse {
     id_token: Secret,
+    access_token: Option<Secret>,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+impl TokenResponse {
+    /// Returns the ID token, and with it the access token only if the ID token lacks one of `claim_names`.
+    fn into_credential(self, claim_names: &[String]) -> anyhow::Result<Secret> {
+        let payload = self.id_token.expose_text().split('.').nth(1).context("the provider's ID token is not a JWT")?;
+        let claims: Value = serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(payload)?)?;
+        Ok(match self.access_token.filter(|_| claim_names.iter().any(|name| claims.get(name).is_none())) {
+            Some(token) => {
+                format!("{}{ACCESS_TOKEN_SEPARATOR}{}", self.id_token.expose_text(), token.expose_text()).into()
+            }
+            None => self.id_token,
+        })
+    }
+}
+
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let mut config = context.load_config()?;
     if config.token.take().is_some_and(|token| token.expose_text().starts_with("cbb_")) {
         return Err(BadInput::new("the configuration holds an API token, which login would overwrite; create a copy without it with `cbb discover --output FILE`").into());
@@ -91,6 +107,11 @@ async fn obtain_id_token(settings: &LoginSettings, port: u16) -> anyhow::Result<
         ("code_challenge", &BASE64_URL_SAFE_NO_PAD.encode(cbb_crypto::sha256(&[verifier.as_bytes()]).0)),
         ("code_challenge_method", "S256"),
     ]);
+    if provider.claims_parameter_supported {
+        let names = settings.claims.iter().map(String::as_str).chain(["email_verified"]);
+        let claims: Map<String, Value> = names.map(|name| (name.to_owned(), Value::Null)).collect();
+        authorization_url.query_pairs_mut().append_pair("claims", &json!({ "id_token": claims }).to_string());
+    }
     println!("Open this address in a browser on this machine:\n{authorization_url}");
     let code = receive_code(listener, state).await?;
     let token_url = parse_url(&provider.token_endpoint)?;
@@ -101,7 +122,7 @@ async fn obtain_id_token(settings: &LoginSettings, port: u16) -> anyhow::Result<
         ("redirect_uri", &redirect_uri),
         ("code_verifier", &verifier),
     ]);
-    Ok(ExternalClient::fetch_json::<TokenResponse>(&token_url, request).await?.id_token)
+    ExternalClient::fetch_json::<TokenResponse>(&token_url, request).await?.into_credential(&settings.claims)
 }
 
 /// Waits for the browser's redirect that carries `expected_state`, and returns its authorization code.

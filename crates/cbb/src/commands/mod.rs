@@ -7,11 +7,14 @@ mod backup;
 mod bench;
 mod bootstrap;
 mod bridge;
+mod capture;
+mod case;
 mod cluster;
 mod completions;
 mod demo;
 mod diff;
 mod discover;
+mod erase;
 mod event_list;
 mod explain;
 mod export;
@@ -28,21 +31,24 @@ mod query;
 mod report;
 mod retention;
 mod robot;
+mod scan;
 mod scrub;
 mod search;
 mod sim;
 mod site;
 mod status;
+mod table;
 mod tail;
 mod token;
+mod trigger;
 mod trust_root;
 mod verify;
 mod view;
 mod witness;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::CommandResult;
-use crate::logging::initialize_logging;
+use crate::logging::{initialize_command_logging, initialize_service_logging};
 
 /// The subcommands, in the order of `--help`. Each is described by its `Arguments`.
 #[derive(clap::Subcommand)]
@@ -58,21 +64,29 @@ pub enum Command {
     Diff(diff::Arguments),
     Query(query::Arguments),
     Search(search::Arguments),
+    Scan(scan::Arguments),
+    Table(table::Arguments),
     Tail(tail::Arguments),
     Explain(explain::Arguments),
+    Capture(capture::Arguments),
     Export(export::Arguments),
     View(view::Arguments),
     Report(report::Arguments),
+    Trigger(trigger::Arguments),
+    Case(case::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
     Log(log::Arguments),
     Witness(witness::Arguments),
     Init(bootstrap::InitArguments),
     Join(bootstrap::JoinArguments),
+    Provision(bootstrap::provision::Arguments),
+    FoundingSecret(bootstrap::provision::SecretArguments),
     Node(node::Arguments),
     Placement(placement::Arguments),
     Hold(hold::Arguments),
     Retention(retention::Arguments),
+    Erase(erase::Arguments),
     Archive(archive::Arguments),
     Scrub(scrub::Arguments),
     Backup(backup::BackupArguments),
@@ -88,7 +102,7 @@ pub enum Command {
 }
 
 /// Runs `command` to completion.
-pub fn run_command(command: Command, context: &Context) -> CommandResult {
+pub fn run_command(command: Command, context: &CommandContext) -> CommandResult {
     if matches!(command, Command::Sim(_) | Command::Bench(_)) {
         // An audit bounds its own windows, and temporary files would compete with the nodes that it measures.
         cbb_spill::set_limits(cbb_spill::Limits { heap_bytes: u64::MAX, ..Default::default() });
@@ -99,7 +113,7 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Agent(_) | Command::Bridge(_) => {
             crate::allocator::disable_page_retention();
             crate::allocator::release_executable_pages();
-            initialize_logging("warn", false);
+            initialize_service_logging("warn", false);
             // The allocator would round each thread's heap up to huge pages. A refusal only costs memory.
             let _ = rustix::thread::disable_transparent_huge_pages(true);
             let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -107,12 +121,16 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
         }
         // Hundreds of partitions can share a machine, and robots have their own threads.
         Command::Sim(_) => {
-            initialize_logging("warn", false);
+            initialize_command_logging();
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             builder.worker_threads(2).enable_all().build()?
         }
+        Command::Witness(_) => {
+            initialize_service_logging("warn", false);
+            tokio::runtime::Runtime::new()?
+        }
         _ => {
-            initialize_logging("warn", false);
+            initialize_command_logging();
             tokio::runtime::Runtime::new()?
         }
     };
@@ -123,7 +141,7 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
     result
 }
 
-async fn dispatch_command(command: Command, context: &Context) -> CommandResult {
+async fn dispatch_command(command: Command, context: &CommandContext) -> CommandResult {
     match command {
         Command::Cluster(arguments) => cluster::run(arguments, context).await,
         Command::Status(arguments) => status::run(arguments, context).await,
@@ -135,17 +153,25 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Diff(arguments) => diff::run(&arguments),
         Command::Query(arguments) => query::run(arguments, context).await,
         Command::Search(arguments) => search::run(arguments, context).await,
+        Command::Scan(arguments) => scan::run(arguments, context).await,
+        Command::Table(arguments) => table::run(arguments, context).await,
         Command::Tail(arguments) => tail::run(arguments, context).await,
         Command::Explain(arguments) => explain::run(arguments, context).await,
+        Command::Erase(arguments) => erase::run(arguments, context).await,
+        Command::Capture(arguments) => capture::run(arguments, context).await,
         Command::Export(arguments) => export::run(arguments, context).await,
         Command::View(arguments) => view::run(arguments, context).await,
         Command::Report(arguments) => report::run(arguments).await,
+        Command::Trigger(arguments) => trigger::run(arguments, context).await,
+        Command::Case(arguments) => case::run(arguments, context).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
         Command::Log(arguments) => log::run(arguments, context).await,
         Command::Witness(arguments) => witness::run(arguments).await,
         Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,
         Command::Init(arguments) => bootstrap::run_init(arguments, context).await,
         Command::Join(arguments) => bootstrap::run_join(arguments, context).await,
+        Command::Provision(arguments) => bootstrap::provision::run(arguments).await,
+        Command::FoundingSecret(arguments) => bootstrap::provision::write_secret(arguments),
         Command::Node(arguments) => node::run(arguments, context).await,
         Command::Placement(arguments) => placement::run(arguments, context).await,
         Command::Hold(arguments) => hold::run(arguments, context).await,

@@ -14,9 +14,9 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::logging::initialize_logging;
+use crate::logging::{flush_log, initialize_service_logging};
 
 /// How long requests in progress may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -35,12 +35,12 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
   cbb node declare-lost node-3
   cbb node import /mnt/old-disk/cbb
   cbb node abandon-import replicas-1-2-3
-  cbb node remove node-4\n\nSIGTERM or SIGINT stops the node gracefully."
+  cbb node remove node-4\n\nSIGTERM or SIGINT stops the node gracefully, and SIGHUP is ignored."
 )]
 pub struct Arguments {
     #[command(subcommand)]
     pub operation: Option<super::node_operations::Command>,
-    /// Check the configuration and the identity file, and exit
+    /// Check the configuration and each file that it names, and exit
     #[arg(long)]
     check: bool,
     /// Exit at once when standard input is closed, as happens when the parent process dies
@@ -48,7 +48,7 @@ pub struct Arguments {
     exit_with_parent: bool,
 }
 
-pub(super) fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
+pub(super) fn load_config(context: &CommandContext) -> anyhow::Result<NodeConfig> {
     let path = context
         .get_config_path()
         .map_err(|_| BadInput::new("no node configuration: pass --config FILE with the path of node.toml"))?;
@@ -56,9 +56,9 @@ pub(super) fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
 }
 
 /// Sets up logging and returns the runtime, both as `node.toml` asks.
-pub fn build_runtime(context: &Context) -> anyhow::Result<Runtime> {
+pub fn build_runtime(context: &CommandContext) -> anyhow::Result<Runtime> {
     let config = load_config(context)?;
-    initialize_logging("info,openraft=off", config.log.format == LogFormat::Json);
+    initialize_service_logging("info,openraft=off", config.log.format == LogFormat::Json);
     crate::allocator::limit_page_retention()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(thread_count) = config.worker_threads {
@@ -67,13 +67,14 @@ pub fn build_runtime(context: &Context) -> anyhow::Result<Runtime> {
     Ok(builder.thread_name("cbb-worker").enable_all().build()?)
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     if let Some(operation) = arguments.operation {
         return super::node_operations::run(operation, context).await;
     }
     let mut config = load_config(context)?;
     config.memory_mib = config.memory_mib.or_else(cbb_server::config::read_machine_memory_mib);
     let identity = NodeIdentity::load(&config.identity_file)?;
+    cbb_server::config_check::check_config(&config, &identity)?;
     if arguments.check {
         println!("The configuration is valid.");
         return Ok(ExitStatus::Success);
@@ -101,6 +102,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     serve_until_signal(platform, config, identity).await
 }
 
+/// Keeps the process running after SIGHUP, which a service manager takes for a clean exit that needs no restart.
+pub(super) fn ignore_hangups() -> std::io::Result<()> {
+    // The handler stays installed after its stream is dropped.
+    signal(SignalKind::hangup()).map(drop)
+}
+
 /// Each robot has a connection or two, so the usual soft limit of 1,024 descriptors is too low.
 fn raise_open_file_limit() -> anyhow::Result<()> {
     let mut limit = getrlimit(Resource::Nofile);
@@ -111,6 +118,7 @@ fn raise_open_file_limit() -> anyhow::Result<()> {
 /// Replaces the process with a new one of the same id, so that no service manager is needed. Returns only an error.
 fn restart_process() -> std::io::Error {
     use std::os::unix::process::CommandExt;
+    flush_log();
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
     // The link also works after an upgrade has replaced the file.
@@ -120,6 +128,7 @@ fn restart_process() -> std::io::Error {
 
 async fn serve_until_signal(platform: Platform, config: NodeConfig, identity: NodeIdentity) -> CommandResult {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    ignore_hangups()?;
     let mut wait_for_signal = async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),

@@ -7,7 +7,7 @@ use cbb_api::{ApiError, Client, ErrorCode, Request};
 use cbb_format::PublicKey;
 use tokio::time::Instant;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::input::{parse_duration_seconds, parse_label};
 use crate::output::{ListFormat, print_json, print_line, print_table};
@@ -124,7 +124,7 @@ impl Poller {
     }
 }
 
-pub async fn run(command: Command, context: &Context) -> CommandResult {
+pub async fn run(command: Command, context: &CommandContext) -> CommandResult {
     let client = &context.create_client()?;
     let (is_complete, message) = match command {
         Command::List { format } => {

@@ -2,7 +2,7 @@
 
 use cbb_api::operations::{PLACEMENT_PATH, Placement, PlacementChange, ShardInfo};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::input::parse_duration_seconds;
 use crate::output::{ListFormat, print_json, print_line, print_table};
@@ -27,7 +27,7 @@ pub struct Arguments {
     format: ListFormat,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let client = context.create_client()?;
     let change = PlacementChange {
         replacement_grace_seconds: arguments.replacement_grace,

@@ -33,6 +33,9 @@ pub struct Arguments {
     /// Your own account, which the report marks as not being evidence
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     note: String,
+    /// The event whose story opens the report [default: the most significant urgent one]
+    #[arg(long, value_name = "ROBOT:SEQUENCE[@HASH]")]
+    focus: Option<String>,
     /// A key event; may repeat [default: urgent events, their causes and rare events]
     #[arg(long = "event", value_name = "ROBOT:SEQUENCE[@HASH]")]
     events: Option<Vec<String>>,
@@ -89,10 +92,10 @@ fn read_map(path: &Path) -> anyhow::Result<serde_json::Value> {
 
 /// Runs the command.
 pub async fn run(arguments: Arguments) -> CommandResult {
-    let Arguments { source, output, title, note, events } = arguments;
+    let Arguments { source, output, title, note, focus, events } = arguments;
     let mut destination = Destination::open(Some(&output))?;
     let file = source.open_file()?.expect("--output requires a bundle");
-    let contents = ReportContents { title, note, events };
+    let contents = ReportContents { title, note, focus, events };
     destination.write_bytes(file.create_report(&contents).map_err(BadInput::new)?.render_html()?.as_bytes())?;
     destination.commit()?;
     eprintln!("wrote {}", output.display());

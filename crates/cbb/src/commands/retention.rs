@@ -1,12 +1,14 @@
 //! `cbb retention`.
 
 use cbb_api::Client;
+use cbb_api::erasure::ErasureInfo;
 use cbb_api::history::{
     ChangeRetention, JobKind, JobStatus, RELEASE_WITHHELD_PATH, RETENTION_PATH, ReleaseWithheld, RetentionPolicy,
 };
 use indicatif::{DecimalBytes, HumanCount};
 
-use crate::context::Context;
+use crate::commands::hold::format_filters;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::input::parse_max_age_seconds;
 use crate::output::{ListFormat, print_json, print_line, print_table, shorten_time};
@@ -20,6 +22,7 @@ A changed rule deletes nothing by itself for 7 days; `cbb retention apply` does 
 Examples:
   cbb retention set --type lidar --type camera --max-age 30d --dry-run
   cbb retention set --other-types --max-age 13mo
+  cbb retention set --site hamburg --type camera --max-age 7d
   cbb retention list
   cbb retention remove --type lidar
   cbb retention apply
@@ -33,19 +36,22 @@ pub struct Arguments {
 
 /// The events that a rule concerns.
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group(clap::ArgGroup::new("class").required(true)))]
 struct EventClass {
+    /// Only the events that were recorded in this site. Its rule replaces the same rule of the fleet
+    #[arg(long)]
+    site: Option<String>,
     /// An event type; may repeat
-    #[arg(long = "type", value_name = "TYPE")]
+    #[arg(long = "type", value_name = "TYPE", group = "class")]
     types: Vec<String>,
     /// Every type that has no rule of its own
-    #[arg(long)]
+    #[arg(long, group = "class")]
     other_types: bool,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show the rules and the latest expiries
+    /// Show the rules, the erasures and the latest expiries
     List,
     /// Let a class of events expire
     Set {
@@ -80,20 +86,30 @@ enum Command {
     },
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let (client, format) = (context.create_client()?, arguments.format);
     let is_change = matches!(arguments.command, Command::Set { .. } | Command::Remove { .. });
     let policy: RetentionPolicy = match arguments.command {
         Command::List => client.get_json(RETENTION_PATH).await?,
         Command::Set { class, max_age, allow_unrecorded_types, dry_run } => {
-            let change = ChangeRetention { types: class.types, max_age_seconds: Some(max_age), allow_unrecorded_types };
+            let change = ChangeRetention {
+                site: class.site,
+                types: class.types,
+                max_age_seconds: Some(max_age),
+                allow_unrecorded_types,
+            };
             if dry_run {
                 return preview_expiry(&client, Some(change), format).await;
             }
             client.post_json(RETENTION_PATH, &change).await?
         }
         Command::Remove { class } => {
-            let change = ChangeRetention { types: class.types, max_age_seconds: None, allow_unrecorded_types: false };
+            let change = ChangeRetention {
+                site: class.site,
+                types: class.types,
+                max_age_seconds: None,
+                allow_unrecorded_types: false,
+            };
             client.post_json(RETENTION_PATH, &change).await?
         }
         Command::Release { robot } => client.post_json(RELEASE_WITHHELD_PATH, &ReleaseWithheld { robot }).await?,
@@ -134,6 +150,16 @@ fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandRe
             HumanCount(sum_counter(status, |node| node.held_entries)),
         ))?,
     }
+    let holds = std::collections::BTreeMap::from_iter(status.nodes.iter().flat_map(|node| &node.holds));
+    if !holds.is_empty() && matches!(format, ListFormat::Table) {
+        print_line(format!("The holds are {:?}; `cbb hold list` shows them.", Vec::from_iter(holds.keys())))?;
+    }
+    for (name, _) in holds.iter().filter(|(_, has_lost_entries)| ***has_lost_entries) {
+        eprintln!(
+            "warning: hold {name:?} keeps every entry of the fleet that can precede its end, because entries of its \
+             window are lost and can cite any of them"
+        );
+    }
     for robot in std::collections::BTreeSet::from_iter(status.nodes.iter().flat_map(|node| &node.withheld_robots)) {
         eprintln!(
             "warning: robot {robot:?} has uploaded payloads for sequences that had expired, and they are withheld; \
@@ -144,6 +170,9 @@ fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandRe
 }
 
 fn format_age(seconds: u64) -> String {
+    if seconds == u64::MAX {
+        return "for ever".into();
+    }
     let mut units = [(86_400, "d"), (3600, "h"), (60, "min")].into_iter();
     let (length, unit) = units.find(|(length, _)| seconds.is_multiple_of(*length)).unwrap_or((1, "s"));
     format!("{}{unit}", seconds / length)
@@ -154,6 +183,23 @@ fn print_policy(policy: &RetentionPolicy) -> std::io::Result<()> {
     let rules = policy.type_max_age_seconds.iter().map(|(name, age)| [name.clone(), format_age(*age)]);
     let default_age = policy.default_max_age_seconds.map_or("for ever".into(), format_age);
     print_table(["TYPE", "KEPT"], rules.chain([["(other types)".into(), default_age]]))?;
+    if !policy.sites.is_empty() {
+        let rows = policy.sites.iter().flat_map(|(site, rules)| {
+            let ages = rules.type_max_age_seconds.iter().map(|(name, age)| (name.as_str(), *age));
+            let ages = ages.chain(rules.default_max_age_seconds.map(|age| ("(other types)", age)));
+            ages.map(move |(name, age)| [site.clone(), name.to_owned(), format_age(age)])
+        });
+        print_line("")?;
+        print_table(["SITE", "TYPE", "KEPT"], rows)?;
+    }
+    if !policy.erasures.is_empty() {
+        let rows = policy.erasures.iter().cloned().map(|ErasureInfo { selection, reason, created_by, created_at }| {
+            let [erased, from, to] = [&created_at, &selection.from, &selection.to].map(|time| shorten_time(time));
+            [erased, selection.site.clone(), from, to, format_filters(&selection), created_by, reason]
+        });
+        print_line("")?;
+        print_table(["ERASED", "SITE", "FROM", "TO", "FILTERS", "BY", "REASON"], rows)?;
+    }
     if let Some(time) = &policy.scheduled_from {
         let time = shorten_time(time);
         print_line(format!(

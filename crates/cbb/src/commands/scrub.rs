@@ -3,7 +3,7 @@
 use cbb_api::history::JobKind;
 use indicatif::DecimalBytes;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_line, print_table};
 use crate::storage_job::{report_errors, run_job, sum_counter};
@@ -20,7 +20,7 @@ pub struct Arguments {
     format: ListFormat,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let status = run_job(&context.create_client()?, JobKind::Scrub, "Verifying").await?;
     let damage: Vec<_> =
         (status.nodes.iter()).flat_map(|node| node.damage.iter().map(move |damage| (&node.node, damage))).collect();

@@ -1,4 +1,4 @@
-//! `cbb search`: finds or counts single events by type, robot, zone, text or JSON field.
+//! `cbb search`: finds or counts single events by type, robot, zone, text or payload field.
 
 use cbb_api::Request;
 use cbb_api::query::{SEARCH_PATH, SearchRequest, SearchResponse, SelectionRequest};
@@ -9,7 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 use super::event_list::{EventListReader, Header};
 use super::query::offline::{self, BundleArguments};
 use super::query::table::EventTable;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::destination::{Destination, set_progress_template, start_spinner};
 use crate::exit::{BadInput, CommandResult};
 use crate::output::{ListFormat, print_rows};
@@ -19,7 +19,7 @@ use crate::warnings::{choose_exit_status, print_warnings, write_warnings};
 /// The range that is searched when `--from` is omitted.
 const DEFAULT_RANGE: SignedDuration = SignedDuration::from_hours(24);
 
-/// Find or count events by type, robot, zone, text or JSON field, in a range of any length
+/// Find or count events by type, robot, zone, text or payload field, in a range of any length
 ///
 /// Without --site, every site that you may read is searched, and without --from and --to, the last
 /// 24 hours. Here --zone and --near apply to each event, not to its robot.
@@ -34,9 +34,12 @@ pub struct Arguments {
     /// The payload contains this text; case matters
     #[arg(long, allow_hyphen_values = true)]
     text: Option<String>,
-    /// The payload is JSON with this field: PATH, or PATH then =, !=, <, <=, >, >= or ~ and a value; may repeat
+    /// The JSON or ROS payload has this field: PATH, or PATH then =, !=, <, <=, >, >= or ~ and a value; may repeat
     #[arg(long = "field", value_name = "CONDITION")]
     fields: Vec<String>,
+    /// Show this field of the JSON or ROS payload with each event; may repeat
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["count", "count_by"])]
+    select: Vec<String>,
     /// The event is flagged as urgent
     #[arg(long)]
     urgent: bool,
@@ -51,7 +54,7 @@ pub struct Arguments {
     count: bool,
     /// Count all matches by these fields, separated by commas
     #[arg(long, value_name = "FIELD", value_delimiter = ',', conflicts_with_all = ["limit", "newest_first"],
-        value_parser = ["site", "robot", "zone", "type", "day"])]
+        value_parser = ["site", "robot", "zone", "type", "hour", "day", "week"])]
     count_by: Vec<String>,
     /// Return what has been found after this long, and exit 3 [default: 60]
     #[arg(long = "timeout", value_name = "SECONDS")]
@@ -76,14 +79,16 @@ fn is_degraded(response: &SearchResponse) -> bool {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments { text, fields, urgent, newest_first, limit, count, count_by, timeout_seconds, .. } = arguments;
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
+    let Arguments { text, fields, select, urgent, newest_first, limit, count, count_by, timeout_seconds, .. } =
+        arguments;
     let count_by = (count || !count_by.is_empty()).then_some(count_by);
     let progress = start_spinner("searching");
     let mut request = SearchRequest {
         selection: SelectionRequest::default(),
         text,
         fields,
+        select,
         urgent,
         newest_first,
         limit,
@@ -109,8 +114,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             print_warnings(&response.warnings);
         } else {
             let mut table = EventTable::new(&response.time_zone)?;
-            let sites = response.event_sites.iter().filter(|_| response.sites.len() > 1);
-            let rows = reader.read_rows(&table, &Vec::from_iter(sites.map(|site| format!("site {site}")))).await?;
+            let describe_match = |(index, site): (usize, &String)| {
+                let site = Some(site.as_str()).filter(|_| response.sites.len() > 1);
+                describe_event(site, response.event_fields.get(index).map(|fields| fields.get()))
+            };
+            let notes = Vec::from_iter(response.event_sites.iter().enumerate().filter_map(describe_match));
+            let rows = reader.read_rows(&table, &notes).await?;
             let has_counts = print_counts(count_by.clone(), &response)?;
             let separator = if has_counts || rows.get_count() > 0 { "\n" } else { "" };
             stdout.write_bytes(
@@ -150,6 +159,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     stdout.commit()?;
     Ok(choose_exit_status(&response.warnings, arguments.require_complete || response.timed_out))
+}
+
+/// Returns the start of an event's notes in a table: its site, and the JSON of its selected fields.
+pub(super) fn describe_event(site: Option<&str>, fields: Option<&str>) -> Option<String> {
+    let notes = site.map(|site| format!("site {site}")).into_iter().chain(fields.map(str::to_owned));
+    notes.reduce(|left, right| format!("{left}, {right}"))
 }
 
 fn add_defaults(mut selection: SelectionArguments) -> SelectionArguments {

@@ -2,7 +2,7 @@
 
 use cbb_fleet_simulator::{Partition, SimOptions, run_sim};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::CommandResult;
 use crate::scenario::ScenarioArguments;
 
@@ -23,7 +23,7 @@ pub struct Arguments {
     coordinator: Option<String>,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let Arguments { scenario, partition, coordinator } = arguments;
     let (plan, client) = (scenario.load_plan()?, context.create_client()?);
     let report_file = scenario.create_report_file()?;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use cbb_api::sites::{SITES_PATH, SiteInfo, SiteList, SiteSettings, UPDATE_SITE_PATH};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::input::{parse_label, read_text_file};
 use crate::output::{ListFormat, print_json, print_table};
@@ -54,7 +54,7 @@ struct SettingsArguments {
     placement_labels: Option<Vec<(String, String)>>,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let client = context.create_client()?;
     let (path, verb, arguments) = match arguments.command {
         Command::Create(arguments) => (SITES_PATH, "Created", arguments),

@@ -3,7 +3,7 @@
 use cbb_api::status::{CLUSTER_STATUS_PATH, ClusterStatus, MemberStatus, SiteStatus};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, escape_control_characters, print_json, print_table, shorten_time};
 
@@ -18,7 +18,7 @@ pub struct Arguments {
     format: ListFormat,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let status: ClusterStatus = context.create_client()?.get_json(CLUSTER_STATUS_PATH).await?;
     match arguments.format {
         ListFormat::Json => print_json(&status)?,
@@ -42,11 +42,13 @@ fn print_status(status: &ClusterStatus) -> std::io::Result<()> {
         ["NODE", "STATE", "DOMAIN", "STORED", "FREE", "ARCHIVED", "VERSION"],
         status.nodes.iter().map(format_node),
     )?;
-    let sites: Vec<_> =
-        status.sites.iter().filter(|site| site.offline_robot_count > 0 || site.backlog_events > 0).collect();
+    let sites: Vec<_> = status.sites.iter().filter(|site| site.robot_count > 0).collect();
     if !sites.is_empty() {
         crate::output::print_line("")?;
-        print_table(["SITE", "BACKLOG", "OFFLINE", "OFFLINE ROBOTS"], sites.into_iter().map(format_site))?;
+        print_table(
+            ["SITE", "MEDIAN LATENCY", "MAX LATENCY", "BACKLOG", "OFFLINE", "OFFLINE ROBOTS"],
+            sites.into_iter().map(format_site),
+        )?;
     }
     Ok(())
 }
@@ -105,10 +107,14 @@ fn format_node(node: &MemberStatus) -> [String; 7] {
     [node.name.clone(), states.join(", "), node.failure_domain.clone(), stored, free, archived, version]
 }
 
-fn format_site(site: &SiteStatus) -> [String; 4] {
+fn format_site(site: &SiteStatus) -> [String; 6] {
+    let format_latency =
+        |seconds: Option<f64>| seconds.map_or("-".to_owned(), |seconds| format!("{:.0} ms", seconds * 1e3));
     let ellipsis = if site.offline_robots.len() < site.offline_robot_count { ", ..." } else { "" };
     [
         site.name.clone(),
+        format_latency(site.median_acknowledgement_seconds),
+        format_latency(site.max_acknowledgement_seconds),
         DecimalBytes(site.backlog_bytes).to_string(),
         format!("{} of {}", site.offline_robot_count, site.robot_count),
         format!("{}{ellipsis}", site.offline_robots.join(", ")),

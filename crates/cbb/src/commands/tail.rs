@@ -12,7 +12,8 @@ use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::query::table::{EventTable, Rows};
-use crate::context::Context;
+use super::search::describe_event;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::escape_control_characters;
 
@@ -53,11 +54,14 @@ pub struct Arguments {
     /// The event is flagged as urgent
     #[arg(long)]
     urgent: bool,
-    /// The payload is JSON with this field: PATH, or PATH then =, !=, <, <=, >, >= or ~ and a value; may repeat
+    /// The JSON or ROS payload has this field: PATH, or PATH then =, !=, <, <=, >, >= or ~ and a value; may repeat
     #[arg(long = "field", value_name = "CONDITION")]
     fields: Vec<String>,
+    /// Show this field of the JSON or ROS payload with each event; may repeat
+    #[arg(long, value_name = "PATH")]
+    select: Vec<String>,
     /// Start with the events that were saved at this time, whenever they happened
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, value_parser = crate::relative_time::resolve_time)]
     from: Option<String>,
     /// Continue from the cursor in this file, and update it after the events are printed
     #[arg(long, value_name = "FILE")]
@@ -136,8 +140,9 @@ impl Printer {
 
     fn format_table(&mut self, batch: &ReceivedBatch) -> anyhow::Result<String> {
         #[derive(Deserialize)]
-        struct EventSite {
+        struct EventNotes {
             site: String,
+            fields: Option<Box<serde_json::value::RawValue>>,
         }
         let table = match &mut self.table {
             Some(table) => table,
@@ -145,8 +150,9 @@ impl Printer {
         };
         let mut rows = Rows::default();
         for event in &batch.events {
-            let site = self.shows_site.then(|| serde_json::from_slice::<EventSite>(event)).transpose()?;
-            table.add_json_rows(event, site.map(|event| format!("site {}", event.site)).as_deref(), &mut rows)?;
+            let EventNotes { site, fields } = serde_json::from_slice(event)?;
+            let note = describe_event(self.shows_site.then_some(&site), fields.as_ref().map(|fields| fields.get()));
+            table.add_json_rows(event, note.as_deref(), &mut rows)?;
         }
         Ok(table.format_rows(&rows))
     }
@@ -157,11 +163,12 @@ fn warn_of_delay(delayed_count: usize) {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments { site, robots, types, urgent, fields, from, cursor_file, exit_when_idle, format } = arguments;
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
+    let Arguments { site, robots, types, urgent, fields, select, from, cursor_file, exit_when_idle, format } =
+        arguments;
     let cursor = cursor_file.as_deref().map(read_cursor).transpose()?.flatten();
     let mut printer = Printer { format, shows_site: site.is_none(), table: None };
-    let request = StreamRequest { site, robots, types, fields, urgent, from, cursor };
+    let request = StreamRequest { site, robots, types, fields, select, urgent, from, cursor };
     let mut reader = StreamReader::new(context.create_client()?, request, exit_when_idle);
     terminate_partial_line()?;
 

@@ -13,7 +13,7 @@ use cbb_server::config::NodeConfig;
 use cbb_server::{NodeIdentity, create_node_credential};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::input::parse_duration_seconds;
 use crate::output::{ListFormat, print_json, print_table, shorten_time};
@@ -75,7 +75,7 @@ fn build_role_parser() -> impl TypedValueParser<Value = Role> {
     PossibleValuesParser::new(Role::ALL.map(Role::as_str)).try_map(|name| serde_json::from_value(name.into()))
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     match arguments.command {
         Command::Create { name, role, sites, expires_in, output, as_node } => {
             let config = match as_node {

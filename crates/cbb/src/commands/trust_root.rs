@@ -4,7 +4,7 @@ use std::io::Write;
 
 use cbb_api::Request;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 
 /// Print the public keys against which this cluster's bundles verify
@@ -14,7 +14,7 @@ use crate::exit::{CommandResult, ExitStatus};
 )]
 pub struct Arguments {}
 
-pub async fn run(_: Arguments, context: &Context) -> CommandResult {
+pub async fn run(_: Arguments, context: &CommandContext) -> CommandResult {
     let json = context.create_client()?.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH)).await?;
     std::io::stdout().write_all(&json)?;
     Ok(ExitStatus::Success)

@@ -13,7 +13,7 @@ use cbb_format::{FleetId, PublicKey};
 use cbb_spill::SpillVec;
 use serde::Serialize;
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{escape_control_characters, print_json};
 
@@ -65,7 +65,7 @@ struct Document<'a> {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, _context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, _context: &CommandContext) -> CommandResult {
     let result = open_bundle(&arguments.file, &arguments.trust_root, DecodeOptions::default());
     if let (Err(error), Format::Json) = (&result, arguments.format) {
         // A closed stdout must not replace the verdict.
@@ -171,6 +171,7 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
                     incomplete.len()
                 ),
             ),
+            ("Suspended", cbb_warning::format_names(&summary.suspended)),
             ("Unlocated", summary.unlocated.join(", ")),
             ("Not in site", summary.not_in_site.join(", ")),
         ]);

@@ -91,6 +91,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
                 policy.log_keys,
                 kind,
             )?;
+            super::node::ignore_hangups()?;
             let termination = listen_for_termination()?;
             let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
             print_line(format!("Listening on http://{}", listener.local_addr()?))?;

@@ -70,11 +70,13 @@ async fn each_role_can_do_exactly_its_job() {
     let cluster = TestCluster::start().await;
     let query = format!("query --site plant {WINDOW}");
     let export = format!("export --site plant {WINDOW} --output bundle");
-    let expectations: [(&str, &[&str]); 9] = [
+    let capture = format!("capture --site plant {WINDOW}");
+    let expectations: [(&str, &[&str]); 10] = [
         ("status", &["administrator", "operator", "investigator", "auditor", "monitor"]),
         ("findings", &["administrator", "operator", "investigator", "auditor"]),
         (&query, &["administrator", "investigator"]),
         (&export, &["administrator", "investigator"]),
+        (&capture, &["administrator", "investigator"]),
         ("tail --exit-when-idle 0", &["administrator", "investigator"]),
         ("robot invite cart --site plant", &["administrator", "operator"]),
         ("audit", &["administrator", "auditor"]),

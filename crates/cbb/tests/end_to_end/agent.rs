@@ -89,7 +89,8 @@ async fn keeps_the_valid_fields_of_an_event_and_names_its_span() {
     agent.finish().await;
 
     let answer = run_query(&cluster, &format!("{} --include-system", select_since(start))).await;
-    let select = |event_type| Vec::from_iter(list_events(&answer).into_iter().filter(|it| it["type"] == event_type));
+    let select =
+        |event_type| Vec::from_iter(list_events(&answer).into_iter().filter(|event| event["type"] == event_type));
     assert_eq!(select("stop").iter().filter(|event| event["urgent"] == true).count(), invalid_fields.len());
     assert_eq!(decode_payload(select("brake")[0]), br#"{"speed": 1.20}"#);
     let read_count = |entry: &Value| u64::from_le_bytes(decode_payload(entry)[..8].try_into().unwrap());

@@ -5,7 +5,7 @@ use tokio::process::Child;
 
 use crate::harness::{Workspace, list_field, wait_until};
 
-fn format_node_options(workspace: &Workspace, name: &str) -> String {
+pub fn format_node_options(workspace: &Workspace, name: &str) -> String {
     let [address, api_address, _] = reserve_addresses(&workspace.get_path("")).unwrap();
     let ports = format!("--port {} --api-port {}", address.port(), api_address.port());
     format!(
@@ -13,12 +13,12 @@ fn format_node_options(workspace: &Workspace, name: &str) -> String {
     )
 }
 
-fn start_node(workspace: &Workspace, name: &str) -> Child {
+pub fn start_node(workspace: &Workspace, name: &str) -> Child {
     let mut command = workspace.build_command(["node", "--exit-with-parent", "--config", &format!("{name}/node.toml")]);
     command.stderr(std::fs::File::create(workspace.get_path(format!("{name}.log"))).unwrap()).spawn().unwrap()
 }
 
-async fn wait_until_up(workspace: &Workspace, node_count: usize) {
+pub async fn wait_until_up(workspace: &Workspace, node_count: usize) {
     let are_nodes_up = async || {
         let output = workspace.run("status --format json").await;
         (output.status == 0 && list_field(&output.parse_json()["nodes"], "state") == vec!["up"; node_count])

@@ -174,7 +174,10 @@ async fn tables_and_mcap_name_the_vehicle_of_an_observed_event() {
     export_messages(&cluster, "--type vda5050.safety").await;
     let file = std::fs::read(cluster.get_path("events.mcap")).unwrap();
     let messages = mcap::MessageStream::new(&file).unwrap();
-    assert_eq!(Vec::from_iter(messages.map(|it| it.unwrap().channel.metadata["cbb.subject"].clone())), vehicles);
+    assert_eq!(
+        Vec::from_iter(messages.map(|message| message.unwrap().channel.metadata["cbb.subject"].clone())),
+        vehicles
+    );
 }
 
 #[tokio::test]
@@ -216,6 +219,81 @@ async fn schema_from_before_a_crash_is_unconfirmed_until_it_is_stated_again() {
             assert_eq!(crate::harness::list_field(&findings, "robot"), ["crashed", "crashed-and-dropped"], "{source}");
             assert!(findings[0]["detail"].as_str().unwrap().contains("cbb.schema:/status"), "{findings}");
         }
-        assert!(export_selection(&cluster, &selection).await.iter().any(|it| it[1] == "acme/msg/Status"));
+        assert!(export_selection(&cluster, &selection).await.iter().any(|row| row[1] == "acme/msg/Status"));
+    }
+}
+
+#[tokio::test]
+async fn mcap_has_the_poses_of_moving_and_parked_robots_and_ends_at_its_window() {
+    let cluster = start_with_robots("", &["cart", "parked"]).await;
+    let locate = |x: f64| json!({"type": "odometry", "pose": {"x": x, "y": -2.5, "heading": 1.0}});
+    record_event(&cluster, "parked", locate(7.0)).await;
+    record_event(&cluster, "cart", json!({"type": "firmware", "retained": true})).await;
+    crate::investigation::wait_for_event_age(&cluster, "", 2).await;
+    let start = jiff::Timestamp::now();
+    record_event(&cluster, "cart", locate(3.0)).await;
+    let selection = crate::investigation::close_window(&cluster, start, &["cart", "parked"]).await;
+    let messages = export_selection(&cluster, &selection).await;
+    assert!(messages.iter().any(|[topic, ..]| topic.ends_with("/firmware")), "{messages:?}");
+
+    let (file, mut poses) = (std::fs::read(cluster.get_path("events.mcap")).unwrap(), Vec::new());
+    for message in mcap::MessageStream::new(&file).unwrap().map(Result::unwrap) {
+        assert!(i128::from(message.log_time) >= start.as_nanosecond() - 1_000_000_000, "{message:?}");
+        if message.channel.metadata.contains_key("cbb.derived") {
+            let numbers =
+                message.data.last_chunk::<56>().unwrap().as_chunks().0.iter().map(|chunk| f64::from_le_bytes(*chunk));
+            let numbers = Vec::from_iter(numbers);
+            assert_eq!(numbers[1..], [-2.5, 0.0, 0.0, 0.0, 0.5f64.sin(), 0.5f64.cos()]);
+            poses.push(format!("{} {}", message.channel.topic, numbers[0]));
+        }
+    }
+    assert_eq!(poses, ["/tf 7", "/parked/cbb/pose 7", "/tf 3", "/cart/cbb/pose 3"]);
+}
+
+#[tokio::test]
+async fn csv_splits_each_value_that_exceeds_a_spreadsheet_cell() {
+    use base64::Engine;
+    use serde_json::json;
+
+    let cluster = crate::harness::TestCluster::start().await;
+    crate::robot_session::enroll_robot(&cluster, "cart").await;
+    // The base64 of these bytes has only the character `+`, so that each part looks like a formula.
+    let encode_payload = |length: usize| {
+        let bytes = Vec::from_iter([0xfb, 0xef, 0xbe].into_iter().cycle().take(length));
+        base64::engine::general_purpose::STANDARD.encode(bytes)
+    };
+    let subjects = Vec::from_iter((0..400).map(|index| format!("{index}-{}", "障;".repeat(30))));
+    let events = [
+        json!({"type": "fits", "payload_base64": encode_payload(24_573)}),
+        json!({"type": "long", "payload_base64": encode_payload(24_574)}),
+        json!({"type": "longest", "payload_base64": encode_payload(100_000), "subjects": subjects}),
+        json!({"type": "formulas", "payload": ";=".repeat(12_000)}),
+    ];
+    let input = String::from_iter(events.iter().map(|event| format!("{event}\n")));
+    cluster.run_with_input(["agent", "--robot-dir", "cart", "--stdio"], &input).await.assert_success();
+    let to = jiff::Timestamp::now();
+    for command in ["query", "scan"] {
+        let command_line = format!("{command} --site plant --from -5min --to {to} --format csv");
+        let output = cluster.run(&command_line).await.assert_success().stdout;
+        let mut rows: Vec<std::collections::HashMap<String, String>> =
+            csv::Reader::from_reader(output.as_bytes()).deserialize().collect::<Result<_, _>>().unwrap();
+        rows.sort_by_key(|row| row["sequence"].parse::<u64>().unwrap());
+        assert!(
+            rows.iter()
+                .flat_map(|row| row.values())
+                .all(|cell| cell.chars().count() <= 32_767 && !cell.starts_with('+'))
+        );
+        let restore = |index: usize, column: &str| {
+            let parts = (1..).map_while(|number| rows[index].get(&format!("{column}_{number}")));
+            let cells = if rows[index][column] == "split" { parts.collect() } else { vec![&rows[index][column]] };
+            String::from_iter(cells.into_iter().map(|cell| cell.strip_prefix('\'').unwrap_or(cell)))
+        };
+        assert_eq!([&rows[0]["payload_base64_1"], &rows[1]["payload_base64"]], ["", "split"]);
+        for (index, event) in events[..3].iter().enumerate() {
+            assert_eq!(restore(index, "payload_base64"), event["payload_base64"]);
+        }
+        if command == "query" {
+            assert_eq!(serde_json::from_str::<Vec<String>>(&restore(2, "subjects")).unwrap(), subjects);
+        }
     }
 }

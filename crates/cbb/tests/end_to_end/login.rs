@@ -56,13 +56,14 @@ fn build_claims(issuer: &str) -> Value {
     json!({"iss": issuer, "aud": "cbb", "sub": "17", "exp": expiry, "email": "alice@example.com", "email_verified": true, "groups": ["staff", "safety"]})
 }
 
-/// A provider that signs everybody in as Alice. Its authorization code is the PKCE challenge.
+/// A provider that signs everybody in as Alice. Its ID token omits her groups, and its authorization code is the PKCE challenge.
 fn build_provider(issuer: &str, key: Arc<Mutex<Arc<ProviderKey>>>) -> Router {
     let metadata = json!({
         "issuer": issuer,
         "authorization_endpoint": format!("{issuer}/authorize"),
         "token_endpoint": format!("{issuer}/token"),
         "jwks_uri": format!("{issuer}/keys"),
+        "userinfo_endpoint": format!("{issuer}/userinfo"),
     });
     let authorize = async |Query(query): Query<Parameters>| {
         assert_eq!(
@@ -71,11 +72,14 @@ fn build_provider(issuer: &str, key: Arc<Mutex<Arc<ProviderKey>>>) -> Router {
         );
         Redirect::to(&format!("{}?code={}&state={}", query["redirect_uri"], query["code_challenge"], query["state"]))
     };
-    let (claims, signing_key) = (build_claims(issuer), key.clone());
+    let (mut claims, signing_key) = (build_claims(issuer), key.clone());
+    claims.as_object_mut().unwrap().remove("groups");
     let exchange_code = async move |Form(form): Form<Parameters>| {
         let challenge = BASE64_URL_SAFE_NO_PAD.encode(cbb_crypto::sha256(&[form["code_verifier"].as_bytes()]).0);
         let id_token = signing_key.lock().unwrap().sign_token("RS256", &claims);
-        (challenge == form["code"]).then(|| Json(json!({ "id_token": id_token }))).ok_or(StatusCode::BAD_REQUEST)
+        (challenge == form["code"])
+            .then(|| Json(json!({ "id_token": id_token, "access_token": "access" })))
+            .ok_or(StatusCode::BAD_REQUEST)
     };
     let list_keys = async move || {
         let key = key.lock().unwrap().to_jwk();
@@ -83,9 +87,14 @@ fn build_provider(issuer: &str, key: Arc<Mutex<Arc<ProviderKey>>>) -> Router {
         (encryption_key["use"], encryption_key["kid"]) = (json!("enc"), key["kid"].clone());
         Json(json!({"keys": [{"kty": "future"}, encryption_key, key]}))
     };
+    let user_claims = build_claims(issuer);
+    let get_user_info = async move |headers: axum::http::HeaderMap| {
+        (headers["authorization"] == "Bearer access").then_some(Json(user_claims)).ok_or(StatusCode::UNAUTHORIZED)
+    };
     Router::new()
         .route("/.well-known/openid-configuration", get(async move || Json(metadata)))
         .route("/keys", get(list_keys))
+        .route("/userinfo", get(get_user_info))
         .route("/authorize", get(authorize))
         .route("/token", post(exchange_code))
 }
@@ -94,7 +103,11 @@ async fn start_cluster(key: Arc<Mutex<Arc<ProviderKey>>>) -> (TestCluster, Strin
     let issuer = start_mock_server(|issuer| build_provider(issuer, key)).await;
     let grants = "[{ users = ['root@example.com'], role = 'administrator' }, { groups = ['safety'], role = 'investigator', sites = ['plant'] }]";
     (
-        TestCluster::start_with(3, &format!("[oidc]\nissuer = '{issuer}'\nclient_id = 'cbb'\ngrants = {grants}")).await,
+        TestCluster::start_with(
+            3,
+            &format!("[oidc]\nissuer = '{issuer}'\nclient_id = 'cbb'\ntrusted_audiences = ['api']\ngrants = {grants}"),
+        )
+        .await,
         issuer,
     )
 }
@@ -150,6 +163,7 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
         ("aud", json!("other-client"), 401),
         ("aud", json!(["other-client", "cbb"]), 401),
         ("aud", json!(["cbb"]), 200),
+        ("aud", json!(["api", "cbb"]), 401),
         ("azp", json!("other-client"), 401),
         ("azp", json!("cbb"), 200),
         ("iat", claims["exp"].clone(), 401),
@@ -186,5 +200,27 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
         wait_until("the new key is accepted", async || (call(&token).await.0 == 200).then_some(())).await;
         assert_eq!(call(&previous_token).await.0, 401);
         previous_token = token;
+    }
+}
+
+#[tokio::test]
+async fn accepts_user_info_only_of_the_same_user_and_trusted_audiences_and_any_letter_case() {
+    let key = ProviderKey::generate("first");
+    let (cluster, issuer) = start_cluster(Arc::new(Mutex::new(key.clone()))).await;
+    for (changes, suffix, expected_text) in [
+        (json!({}), "", "has no claim"),
+        (json!({}), "~access", "investigator"),
+        (json!({}), "~expired", "UserInfo: request to"),
+        (json!({"sub": "18"}), "~access", "belongs to another user"),
+        (json!({"aud": ["api", "cbb"], "azp": "cbb"}), "~access", "investigator"),
+        (json!({"aud": ["other", "cbb"], "azp": "cbb"}), "~access", "is not oidc.client_id"),
+        (json!({"email": "Root@Example.com"}), "", "administrator"),
+    ] {
+        let mut claims = json!({"iss": issuer, "aud": "cbb", "sub": "17", "exp": build_claims(&issuer)["exp"]});
+        claims.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        let credential = key.sign_token("RS256", &claims) + suffix;
+        let (_, body) =
+            send_request(get_loopback_address(&cluster, 0), Method::GET, "/v1/caller", &credential, "").await;
+        assert!(body.contains(expected_text), "{claims}{suffix}: {body}");
     }
 }

@@ -19,7 +19,7 @@ const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana/dashboard.json");
 
 /// Enrolls `name` and causes an `after_revocation` finding about it.
-async fn cause_finding(cluster: &TestCluster, name: &str) {
+pub async fn cause_finding(cluster: &TestCluster, name: &str) {
     cluster.run(&format!("robot enroll {name} --site plant --robot-dir {name}")).await.assert_success();
     cluster.run(&format!("robot revoke {name}")).await.assert_success();
     let is_reported = async || {
@@ -110,12 +110,32 @@ async fn status_check_fails_while_most_robots_are_offline_and_robot_list_names_t
 
     let has_expected_columns = async || {
         let robots = cluster.run("robot list --format json").await.parse_json()["robots"].take();
-        let rows = robots.as_array().unwrap().iter().map(|it| format!("{} {}", it["connection"], it["backlog_events"]));
+        let rows = robots
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|robot| format!("{} {}", robot["connection"], robot["backlog_events"]));
         rows.eq(["\"online\" 0", "\"offline\" null", "\"offline\" null", "null null"]).then_some(())
     };
     wait_until("the list has each connection and backlog", has_expected_columns).await;
     let table = cluster.run("robot list").await.assert_success().stdout;
     assert!(["CONNECTION", "BACKLOG", "online", "offline"].iter().all(|text| table.contains(text)), "{table}");
+}
+
+#[tokio::test]
+async fn status_and_metrics_have_the_latency_of_a_site_as_its_robot_measures_it() {
+    let cluster = TestCluster::start().await;
+    crate::robot_session::enroll_robot(&cluster, "cart").await;
+    let _agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    let has_latency = async || {
+        let address = get_loopback_address(&cluster, find_leader_index(&cluster).await);
+        let (_, text) = send_request(address, Method::GET, "/metrics", &read_administrator_token(&cluster), "").await;
+        let has_metric = |kind| text.contains(&format!("cbb_cluster_{kind}_acknowledgement_seconds{{site=\"plant\"}}"));
+        let table = cluster.run("status").await.stdout;
+        let has_row = table.lines().any(|line| line.starts_with("plant") && line.matches(" ms").count() == 2);
+        (has_row && has_metric("median") && has_metric("max")).then_some(())
+    };
+    wait_until("the table and the metrics have the site's latency", has_latency).await;
 }
 
 #[tokio::test]
@@ -173,7 +193,9 @@ async fn webhook_receives_every_finding_despite_errors_and_a_new_leader() {
         let leader_index = find_leader_index(&cluster).await;
         cluster.nodes.kill_node(leader_index).await.unwrap();
         assert!(!std::fs::read_to_string(cluster.nodes.get_node_log_path(leader_index)).unwrap().contains("hidden"));
-        cluster.run("cluster start --data-dir cluster").await.assert_success();
+        // Only of its own child does the harness know when the killed process has closed its ports.
+        cluster.nodes.start_node(leader_index).await.unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
     }
 }
 

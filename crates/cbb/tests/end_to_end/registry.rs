@@ -155,3 +155,21 @@ async fn replaced_key_is_revoked_and_earlier_data_still_verifies() {
     let event_types = list_field(&answer["events"], "type");
     assert!(event_types.contains(&"first") && event_types.contains(&"second"), "{answer}");
 }
+
+#[tokio::test]
+async fn commands_accept_plain_dates_and_times_before_now() {
+    let cluster = TestCluster::start().await;
+    cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
+    record_event(&cluster, "cart", "brake").await;
+    let today = jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).date();
+    let days = format!("--from {} --to {}", today.yesterday().unwrap(), today.tomorrow().unwrap());
+    for window in ["--from -5min", "--from=-1h --to now", &days] {
+        for command in ["query", "search"] {
+            let answer = cluster.run(&format!("{command} --site plant {window} --format json")).await.parse_json();
+            assert_eq!(list_field(&answer["events"], "type"), ["brake"], "{command} {window}");
+        }
+        assert!(cluster.run(&format!("audit {window}")).await.stdout.contains("robot.enroll"), "{window}");
+    }
+    cluster.run("tail --from -5min --exit-when-idle 1").await.assert_success();
+    cluster.run("query --site plant --from -5").await.assert_error(2, "such as -30s");
+}

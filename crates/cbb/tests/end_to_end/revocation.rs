@@ -148,3 +148,19 @@ async fn request_whose_body_follows_the_revocation_is_refused() {
     connection.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 401") && response.contains("revoked at"), "{response}");
 }
+
+#[tokio::test]
+async fn node_without_a_majority_answers_a_client_with_a_timeout_of_two_seconds() {
+    for is_leader in [true, false] {
+        let cluster = TestCluster::start().await;
+        let index = (find_leader_index(&cluster).await + usize::from(!is_leader)) % 3;
+        let (token, _) = create_token(&cluster, index).await;
+        (1..3).for_each(|offset| cluster.nodes.pause_node((index + offset) % 3).unwrap());
+        let has_answered = async || {
+            let response =
+                send_request(get_loopback_address(&cluster, index), Method::GET, NODE_STATUS_PATH, &token, "");
+            tokio::time::timeout(std::time::Duration::from_millis(1900), response).await.ok()
+        };
+        assert_eq!(wait_until("the node answers within the timeout", has_answered).await.0, 200);
+    }
+}

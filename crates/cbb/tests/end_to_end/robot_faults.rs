@@ -66,7 +66,7 @@ async fn stays_covered_across_clean_reboots_a_killed_node_and_a_paused_node() {
         }
     }
     let answer = query_sealed_window(&cluster, start).await;
-    assert_eq!(list_field(&answer["events"], "hash"), hashes);
+    assert_eq!(list_field(&answer["events"], "hash"), hashes, "{answer:#}");
     assert_eq!((&answer["covered"], &answer["incomplete"]), (&json!(["cart"]), &json!([])));
     wait_for_findings(&cluster, &[]).await;
 }
@@ -170,7 +170,7 @@ async fn salvage_fails_without_the_newest_journal() {
 }
 
 #[tokio::test]
-async fn salvages_a_wreck_with_its_unsealed_tail() {
+async fn salvages_a_destroyed_robot_with_its_unsealed_tail() {
     let (cluster, start) = start_with_robot().await;
     set_option(&cluster, "seal_interval_ms", 3_600_000);
     set_option(&cluster, "heartbeat_interval_ms", 3_600_000);
@@ -180,19 +180,19 @@ async fn salvages_a_wreck_with_its_unsealed_tail() {
     agent.send_request(json!({"type": "brake"})).await;
     agent.send_request(json!({"command": "flush"})).await;
     let impact = agent.send_request(json!({"type": "impact"})).await;
-    let (platform, wreck) = (cbb_platform::Platform::system(), cluster.get_path("cart"));
+    let (platform, destroyed_robot) = (cbb_platform::Platform::system(), cluster.get_path("cart"));
     wait_until("the tail is written", async || {
-        let tail = cbb_client::SalvagedSpool::open(&platform, &wreck).ok()?.get_unsealed_tail()?;
+        let tail = cbb_client::SalvagedSpool::open(&platform, &destroyed_robot).ok()?.get_unsealed_tail()?;
         (tail.sequences.last == impact["sequence"]).then_some(())
     })
     .await;
     agent.kill().await;
-    for file in std::fs::read_dir(&wreck).unwrap().map(|entry| entry.unwrap().path()) {
+    for file in std::fs::read_dir(&destroyed_robot).unwrap().map(|entry| entry.unwrap().path()) {
         if file.extension().is_some_and(|extension| extension == "key") {
             std::fs::remove_file(file).unwrap();
         }
     }
-    copy_directory(&wreck, &cluster.get_path("copy"));
+    copy_directory(&destroyed_robot, &cluster.get_path("copy"));
 
     for _ in 0..2 {
         assert!(cluster.run("robot salvage cart").await.assert_success().stdout.contains("1 unsealed"));
@@ -200,7 +200,7 @@ async fn salvages_a_wreck_with_its_unsealed_tail() {
     assert!(
         std::process::Command::new("diff")
             .arg("-r")
-            .args([wreck, cluster.get_path("copy")])
+            .args([destroyed_robot, cluster.get_path("copy")])
             .status()
             .unwrap()
             .success()

@@ -141,6 +141,8 @@ async fn every_command_is_timed_and_audited() {
     for class in ["export", "query", "search", "explain", "explain_pair"] {
         assert!(report["query_classes"][class]["p50_ms"].as_f64() > Some(0.0), "class={class}: {report:#}");
         assert!(report["query_class_means"][class]["events"].as_f64() > Some(0.0), "class={class}: {report:#}");
+        let listed_count = report["queries"].as_array().unwrap().iter().filter(|query| query["class"] == class).count();
+        assert_eq!(report["query_classes"][class]["count"], listed_count, "class={class}");
     }
 }
 

@@ -249,7 +249,7 @@ async fn findings_and_audit_entries_belong_to_the_site_of_their_time() {
     let (address, token) = (get_loopback_address(cluster, 0), config.token.unwrap());
     let (_, text) = send_request(address, Method::GET, "/v1/findings?evidence=true", token.expose_text(), "").await;
     let findings: Value = serde_json::from_str(&text).unwrap();
-    let describe = |it: &Value| (it["robot"].as_str().unwrap().to_owned(), it["evidence_base64"].is_string());
+    let describe = |value: &Value| (value["robot"].as_str().unwrap().to_owned(), value["evidence_base64"].is_string());
     let mut findings = Vec::from_iter(findings["findings"].as_array().unwrap().iter().map(describe));
     findings.sort();
     // Two nodes can each report the first revoked segment that they receive.
@@ -264,7 +264,11 @@ async fn findings_and_audit_entries_belong_to_the_site_of_their_time() {
     {
         for (config, expected_count) in ["local", "depot"].into_iter().zip(expected_counts) {
             let list = cluster.run(&format!("audit --action {action} --format json --config {config}.toml")).await;
-            assert_eq!(list.parse_json()["entries"].as_array().unwrap().len(), expected_count, "{action} {config}");
+            let entries = list.parse_json()["entries"].take();
+            let mut details = Vec::from_iter(entries.as_array().unwrap().iter().map(|entry| &entry["details"]));
+            // A client repeats a request whose outcome it has not learned, and each attempt is audited.
+            details.dedup();
+            assert_eq!(details.len(), expected_count, "{action} {config}: {entries}");
         }
     }
 }

@@ -531,6 +531,23 @@ async fn changed_timestamp_settings_apply_before_the_old_interval_ends() {
 }
 
 #[tokio::test]
+async fn failed_timestamp_request_is_repeated_and_reported_without_a_witness() {
+    let cluster = TestCluster::start().await;
+    let authority = OpensslAuthority::new("rsa:2048", "signer_digest = sha256");
+    let (sender, requests) = tokio::sync::mpsc::unbounded_channel();
+    let url = start_mock_server(|_| axum::Router::new().fallback(async move || _ = sender.send(()))).await;
+    enroll_robot(&cluster, "cart").await;
+    let options = format!("--url {url} --certificate {}", authority.get_certificate_path().display());
+    cluster.run(&format!("log enable-timestamps {options} --interval 1d")).await.assert_success();
+    let is_reported = async || {
+        let is_listed =
+            cluster.run("status").await.stdout.contains("the timestamp authority has attested no checkpoint");
+        (is_listed && requests.len() >= 3).then_some(())
+    };
+    wait_until("the status names the authority", is_reported).await;
+}
+
+#[tokio::test]
 async fn rejects_bad_settings_with_their_cause() {
     let cluster = TestCluster::start().await;
     let key = cluster.run("witness init insurer --data-dir insurer").await.assert_success().stdout;

@@ -129,7 +129,8 @@ impl Region<'_> {
     pub fn meets_path(&self, mut boxes: impl Iterator<Item = BoundingBox>) -> bool {
         let mut previous = None;
         boxes.any(|bounds| {
-            BoundingBox::union(previous.replace(bounds), Some(bounds)).is_some_and(|it| self.meets_box(it))
+            BoundingBox::union(previous.replace(bounds), Some(bounds))
+                .is_some_and(|segment_box| self.meets_box(segment_box))
         })
     }
 
@@ -139,7 +140,8 @@ impl Region<'_> {
     }
 
     pub(crate) fn meets_line(&self, line: Line) -> bool {
-        self.circle.is_some_and(|circle| circle.meets_line(line)) || self.iter_polygons().any(|it| it.meets_line(line))
+        self.circle.is_some_and(|circle| circle.meets_line(line))
+            || self.iter_polygons().any(|polygon| polygon.meets_line(line))
     }
 
     /// Returns whether poses can show that a robot which names `zone` is outside. A selected zone that
@@ -152,7 +154,7 @@ impl Region<'_> {
     fn contains_zone(&self, zone: &str) -> bool {
         let is_inside_by_map = |(map, selected): &(&ZoneMap, Vec<&Polygon>)| {
             let is_inside = |polygon: &Polygon| {
-                selected.iter().any(|it| it.contains_polygon(polygon))
+                selected.iter().any(|candidate| candidate.contains_polygon(polygon))
                     || self.circle.is_some_and(|circle| circle.measure_overlap(polygon) == Overlap::Whole)
             };
             let polygons = map.get_polygons(zone);
@@ -187,7 +189,7 @@ impl Region<'_> {
         }
         let measure_by_map = |(map, selected): &(&ZoneMap, Vec<&Polygon>)| {
             let measure_polygon = |polygon: &Polygon| {
-                let overlaps = selected.iter().map(|it| it.measure_overlap(polygon));
+                let overlaps = selected.iter().map(|candidate| candidate.measure_overlap(polygon));
                 overlaps.chain(self.circle.map(|circle| circle.measure_overlap(polygon))).max()
             };
             let overlaps = map.get_polygons(zone).iter().filter_map(measure_polygon);
@@ -220,9 +222,9 @@ impl Region<'_> {
         summary.zones.iter().map(measure_hash).max().unwrap_or(Overlap::Unknown)
     }
 
-    /// Returns whether a zone of `summary` leaves it to the poses whether the robot was in the region.
-    pub fn needs_poses(&self, summary: &Summary) -> bool {
-        matches!(self.measure_zones(summary), Overlap::Unknown | Overlap::Partial)
+    /// Returns whether `zone` leaves it to the poses whether a robot was in the region.
+    pub fn needs_poses(&self, zone: &str) -> bool {
+        matches!(self.measure_zone(zone), Overlap::Unknown | Overlap::Partial)
     }
 
     fn iter_polygons(&self) -> impl Iterator<Item = &Polygon> {
@@ -251,7 +253,8 @@ impl EventRegion {
     /// Returns whether an entry in the window with `zone` and `pose` makes its robot's presence `inside`.
     pub fn proves_presence(&self, zone: &str, pose: Option<Pose>) -> bool {
         let meets_line = |line| {
-            self.circle.is_some_and(|it| it.meets_line(line)) || self.polygons.iter().any(|it| it.meets_line(line))
+            self.circle.is_some_and(|circle| circle.meets_line(line))
+                || self.polygons.iter().any(|polygon| polygon.meets_line(line))
         };
         self.contains_zone(zone) || pose.is_some_and(|pose| meets_line([pose.get_position_mm(); 2]))
     }

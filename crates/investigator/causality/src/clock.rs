@@ -2,17 +2,14 @@
 
 use std::ops::Range;
 
-use cbb_format::{AnchorSummary, NANOSECONDS_PER_SECOND};
+use cbb_format::AnchorSummary;
 use cbb_spill::SpillVec;
 use serde::{Deserialize, Serialize};
 
+use crate::interval::RECEIPT_DELAY_NS;
 use crate::{ChainEntry, EntryKind, EntryTime, Interval, TimeBasis, to_signed_time};
 
 const PARTS_PER_MILLION: u64 = 1_000_000;
-
-/// In a boot with an anchor, a receipt counts as this much later. Replicas and the log can have different receipts
-/// of a resent segment, so they must decide a bound only if the anchors are slower than a robot's failover.
-pub const RECEIPT_DELAY_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 
 /// The assumptions about robot clocks under which estimated bounds hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +63,9 @@ impl ClockPolicy {
         }
     }
 
-    /// Returns the bounds that a seal's time `estimate` gives. They are widened beyond those of the anchor
-    /// entry from which the robot derived them, so that they matter only if that entry is missing.
+    /// Returns the bounds that a seal's time `estimate` gives. The robot derived the estimate from an anchor entry. The
+    /// result is slightly wider than the bounds from that entry, so the estimate matters only if the anchor entry is
+    /// missing.
     pub fn convert_seal_estimate(&self, estimate: Interval) -> Interval {
         if self.carries_distant_anchors {
             return estimate;
@@ -261,7 +259,8 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
         timeline.check_shared_clocks(&boots, &shares_clock);
     }
     timeline.tighten_along_chain();
-    if !policy.trusts_order_across_holes && timeline.anomalies.iter().any(|it| it.cause == AnomalyCause::RecorderClock)
+    if !policy.trusts_order_across_holes
+        && timeline.anomalies.iter().any(|anomaly| anomaly.cause == AnomalyCause::RecorderClock)
     {
         timeline.widen_contradicting_runs(entries, anchors);
     }
@@ -341,7 +340,8 @@ impl Boot<'_> {
             }
             // So do the seals, of which it has the one at each end of a run, unless there is no anchor entry.
             let has_beacon = self.anchors.iter().any(Anchor::is_beacon);
-            let is_used = |it: &&Anchor| it.is_beacon() || !(it.is_proven || (has_beacon && it.is_seal_estimate));
+            let is_used =
+                |anchor: &&Anchor| anchor.is_beacon() || !(anchor.is_proven || (has_beacon && anchor.is_seal_estimate));
             return self.apply_anchors(self.anchors.iter().filter(is_used), true, times);
         }
         if !self.policy.trusts_wall_clock {
@@ -486,7 +486,8 @@ impl Timeline {
     /// Bounds each unanchored boot by the adjacent entry of the boot before it, and then of the boot after
     /// it. Other boots keep their own bounds, which so do not depend on how much of the chain is loaded.
     fn carry_across_boots(&mut self, boots: &[Boot<'_>], shares_clock: &[bool]) {
-        let is_unanchored = Vec::from_iter(boots.iter().map(|it| self.times[it.start].basis == TimeBasis::Unanchored));
+        let is_unanchored =
+            Vec::from_iter(boots.iter().map(|boot| self.times[boot.start].basis == TimeBasis::Unanchored));
         for (boot, _) in boots.iter().zip(&is_unanchored).filter(|(_, is_unanchored)| **is_unanchored) {
             let ChainStart { boot: first_boot, time } = boot.policy.chain_start;
             if time != i64::MIN && boot.entries[0].boot >= first_boot {
@@ -541,7 +542,8 @@ impl Timeline {
                 let Some(beacon) = anchors.iter().find(is_new) else { continue };
                 latest_beacon = beacon.interval.earliest;
                 let Some((first_boot, earlier)) = previous.replace((boot_index, anchors)) else { continue };
-                let carry = |it: &Anchor| boot.policy.carry(it.interval, it.monotonic_time, beacon.monotonic_time);
+                let carry =
+                    |anchor: &Anchor| boot.policy.carry(anchor.interval, anchor.monotonic_time, beacon.monotonic_time);
                 let bounds = earlier.iter().chain(anchors).map(carry).fold(Interval::UNBOUNDED, Interval::intersect);
                 for Range { start, end } in boots[first_boot..boot_index].iter().map(Boot::get_indexes) {
                     let start = start.max(earlier[0].index + 1);
@@ -576,8 +578,9 @@ impl Timeline {
         let mut start = 0;
         for end in (1..entries.len()).filter(is_contradicted).chain([entries.len()]) {
             let [first, last] = [start, end].map(|index| anchors.partition_point(|anchor| anchor.index < index));
-            let own_anchors =
-                Vec::from_iter(anchors[first..last].iter().map(|it| Anchor { index: it.index - start, ..*it }));
+            let own_anchors = Vec::from_iter(
+                anchors[first..last].iter().map(|anchor| Anchor { index: anchor.index - start, ..*anchor }),
+            );
             for (index, own) in (start..end).zip(get_proven_times(end - start, &own_anchors).iter()) {
                 if own.proven != joint[index].proven {
                     let (time, own, joint) = (&mut self.times[index], own.proven, joint[index].proven);

@@ -58,7 +58,7 @@ impl<'a> ClosingSearch<'a> {
     ) -> Self {
         let needed = narrowed.to_sequence_set();
         let list_needed = |summaries: &[&'a Summary]| {
-            Vec::from_iter(summaries.iter().copied().filter(|it| needed.overlaps(it.range.sequences)))
+            Vec::from_iter(summaries.iter().copied().filter(|summary| needed.overlaps(summary.range.sequences)))
         };
         let (earlier, later) = summaries.split_at(narrowed.bracketed.end);
         let run = &summaries[narrowed.bracketed.clone()];
@@ -80,7 +80,7 @@ impl<'a> ClosingSearch<'a> {
         }
         // No anchor is carried past the next one, so a long window need not be dated again for each summary.
         let boot = run.last().map(|summary| summary.last.boot);
-        let is_anchored = |it: &&Summary| Some(it.first.boot) == boot && !it.anchors.is_empty();
+        let is_anchored = |summary: &&Summary| Some(summary.first.boot) == boot && !summary.anchors.is_empty();
         search.earlier.drain(..search.earlier.iter().rposition(is_anchored).unwrap_or(0));
         search
     }
@@ -97,7 +97,7 @@ impl<'a> ClosingSearch<'a> {
             return;
         }
         let previous = self.get_last_summary().cloned();
-        self.later.retain(|it| it.range.sequences.first > summary.range.sequences.last);
+        self.later.retain(|later| later.range.sequences.first > summary.range.sequences.last);
         self.closing.summaries.push(summary.clone());
         let times = self.estimate_times();
         self.examine_summary(previous.as_ref(), &summary, times[times.len() - 1]);

@@ -180,7 +180,8 @@ pub fn find_missing_spans(
             let start = (entry.boot, start_monotonic_time);
             let earlier_count = entries[..index].partition_point(|entry| (entry.boot, entry.monotonic_time) <= start);
             let mut before = earlier_count.checked_sub(1);
-            let carry_back = |it: &ClockPolicy| it.carry(times[index].interval, entry.monotonic_time, start.1).earliest;
+            let carry_back =
+                |policy: &ClockPolicy| policy.carry(times[index].interval, entry.monotonic_time, start.1).earliest;
             let start_time = status.loss_policy.as_ref().map(carry_back);
             // A loss of a known age can precede the chain.
             let mut min_time =
@@ -197,7 +198,7 @@ pub fn find_missing_spans(
             }
             // Without an anchor, the intervals cannot show that the monotonic clock started after the earlier boots.
             if let Some(first_boot) = cbb_format::loss::find_first_boot(entry.boot, boot_count) {
-                before = before.max(entries[..index].partition_point(|it| it.boot < first_boot).checked_sub(1));
+                before = before.max(entries[..index].partition_point(|entry| entry.boot < first_boot).checked_sub(1));
                 min_time = min_time.max(chain_start);
             }
             // A span that started earlier than its loss would withdraw coverage which a watermark has made final.
@@ -289,8 +290,9 @@ impl ChainStatus {
                     && sequences.start() <= defect.sequences.end()
             })
         };
-        let contains_hole =
-            |it: &&Defect| it.sequences.start() <= sequences.start() && sequences.end() <= it.sequences.end();
+        let contains_hole = |defect: &&Defect| {
+            defect.sequences.start() <= sequences.start() && sequences.end() <= defect.sequences.end()
+        };
         if let Some(cause) = self.hole_causes.iter().find(contains_hole)
             && is_affected(Reason::Expired)
             && !is_affected(Reason::ReplicasUnavailable)

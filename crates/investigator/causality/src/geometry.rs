@@ -242,7 +242,8 @@ fn iter_faces(edges: &[Edge], mut columns: Vec<i64>) -> impl Iterator<Item = Ove
             return overlaps;
         }
         let doubled_x = i128::from(left) + i128::from(right);
-        let mut heights = Vec::from_iter(spanning.iter().map(|it| (get_height(it.line, doubled_x), it.polygon_index)));
+        let mut heights =
+            Vec::from_iter(spanning.iter().map(|edge| (get_height(edge.line, doubled_x), edge.polygon_index)));
         heights.sort_by(|left, right| compare_fractions(left.0, right.0));
         let mut is_inside = vec![false; polygon_count];
         for level in heights.chunk_by(|left, right| compare_fractions(left.0, right.0).is_eq()) {

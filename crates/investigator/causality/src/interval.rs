@@ -1,10 +1,11 @@
 //! Intervals of true time and query windows. All times are nanoseconds since the Unix epoch.
 
-use cbb_format::EntryDelay;
-use cbb_format::TimeInterval;
+use cbb_format::{EntryDelay, NANOSECONDS_PER_SECOND, TimeInterval};
 use serde::{Deserialize, Serialize};
 
-use crate::EventDelay;
+/// In a boot with an anchor, a receipt counts as this much later. Replicas and the log can have different receipts
+/// of a resent segment, so they must decide a bound only if the anchors are slower than a robot's failover.
+pub const RECEIPT_DELAY_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 
 /// A closed interval that contains a true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,7 +99,7 @@ impl Window {
 
     /// Returns the earliest receipt of an entry whose interval can overlap the window.
     pub fn get_min_receipt(self) -> i64 {
-        self.from.saturating_sub(crate::RECEIPT_DELAY_NS)
+        self.from.saturating_sub(RECEIPT_DELAY_NS)
     }
 }
 
@@ -134,7 +135,7 @@ impl TimeBasis {
 /// The bounds on the true time of one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EntryTime {
-    /// The bounds that locate the entry. They exceed `proven` only at the end, by at most [`crate::RECEIPT_DELAY_NS`].
+    /// The bounds that locate the entry. They exceed `proven` only at the end, by at most [`RECEIPT_DELAY_NS`].
     pub interval: Interval,
     /// The bounds that depend on no robot clock.
     pub proven: Interval,
@@ -155,5 +156,20 @@ impl EntryTime {
             TimeBasis::WallClock => self.proven,
             _ => self.interval,
         }
+    }
+}
+
+/// How long before its entry an event can have happened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EventDelay {
+    /// The delay that the chain states. The event belongs to each window that this delay reaches.
+    pub stated_ns: i64,
+    /// False if the event can also have happened at any earlier time, which a declared loss then covers.
+    pub is_bounded: bool,
+}
+
+impl From<EntryDelay> for EventDelay {
+    fn from(delay: EntryDelay) -> Self {
+        Self { stated_ns: delay.to_nanoseconds(), is_bounded: true }
     }
 }

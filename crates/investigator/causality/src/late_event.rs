@@ -2,22 +2,8 @@
 
 use cbb_format::EntryDelay;
 
+use crate::interval::EventDelay;
 use crate::{ChainEntry, EntryKind};
-
-/// How long before its entry an event can have happened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EventDelay {
-    /// The delay that the chain states. The event belongs to each window that this delay reaches.
-    pub stated_ns: i64,
-    /// False if the event can also have happened at any earlier time, which a declared loss then covers.
-    pub is_bounded: bool,
-}
-
-impl From<EntryDelay> for EventDelay {
-    fn from(delay: EntryDelay) -> Self {
-        Self { stated_ns: delay.to_nanoseconds(), is_bounded: true }
-    }
-}
 
 /// Follows consecutive entries of one chain.
 ///

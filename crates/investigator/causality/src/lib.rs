@@ -18,6 +18,7 @@ mod order;
 mod presence;
 mod presence_holes;
 mod presence_plan;
+mod presence_planner;
 mod presence_prefix;
 mod relation;
 mod sources;
@@ -27,16 +28,14 @@ mod zone_map;
 mod zone_name;
 
 pub use area::{Area, EventRegion, OverlapCache, Region};
-pub use clock::{
-    Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, RECEIPT_DELAY_NS, Timeline, estimate_times,
-};
+pub use clock::{Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
 pub use closing::{Closing, ClosingSearch, bound_watermark, has_watermark_promise};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};
 pub use geometry::{Circle, Point, Polygon};
 pub use graph::{Dependency, DependencySource, NodeId, Track};
-pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
-pub use late_event::{EventDelay, LateEvents};
+pub use interval::{EntryTime, EventDelay, Interval, RECEIPT_DELAY_NS, TimeBasis, Window, to_signed_time};
+pub use late_event::LateEvents;
 pub use location::{
     Absence, FIRST_LOCATION_LEAD_NS, IndexedAbsence, LocationReport, MAX_HISTORY_ENTRIES, MAX_LINKING_ENTRIES,
     Presence, Tracker,
@@ -47,7 +46,7 @@ pub use narrowing::{
 pub use order::{CausalOrder, sort_causally};
 pub use presence::{Hole, PresenceRecord, find_presence_range};
 pub use presence_holes::{Statement, StatementKind};
-pub use presence_plan::{PoseNeighbours, PresencePlanner};
+pub use presence_planner::{PoseNeighbours, PresencePlanner};
 pub use presence_prefix::encode_prefix;
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, relate, visit_ancestors};
 pub use sources::list_window_sources;

@@ -26,7 +26,7 @@ pub enum Presence {
     Outside(Absence),
     /// For some part of the window, its record shows nothing.
     Unknown,
-    /// Its record shows that it was inside, or in a zone that is partly inside.
+    /// The robot's record shows that the robot was inside the area, or in a zone that is partly inside the area.
     Inside,
 }
 
@@ -176,7 +176,7 @@ impl<'a> Tracker<'a> {
         (self.zone, self.overlap) = ("", Overlap::Unknown);
     }
 
-    /// Notes that a location can precede the first one that is added.
+    /// Records that an unknown location can precede the first added location.
     pub fn unlink_history(&mut self) {
         self.has_all_entries = false;
     }

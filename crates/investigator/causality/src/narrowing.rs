@@ -152,7 +152,8 @@ fn list_boot_bounds(summaries: &[&Summary], indexes: Range<usize>) -> Vec<usize>
     };
     let indexes = Vec::from_iter(indexes);
     let boots = indexes.chunk_by(|&left, &right| summaries[left].last.boot == summaries[right].last.boot);
-    let ends = boots.flat_map(|boot| [boot.first(), boot.last(), boot.iter().min_by_key(|it| get_start_bound(it))]);
+    let ends =
+        boots.flat_map(|boot| [boot.first(), boot.last(), boot.iter().min_by_key(|summary| get_start_bound(summary))]);
     ends.flatten().copied().collect()
 }
 

@@ -48,7 +48,9 @@ impl Hole {
     /// Returns why events are missing in this hole of a chain with `status`.
     pub fn get_reason(&self, status: &ChainStatus) -> Reason {
         let default = if self.last_sequence == u64::MAX { Reason::NotSealed } else { Reason::BacklogPending };
-        self.get_sequences().map_or(Reason::UncleanRestart, |it| status.explain_absence(it.first..=it.last, default))
+        self.get_sequences().map_or(Reason::UncleanRestart, |sequences| {
+            status.explain_absence(sequences.first..=sequences.last, default)
+        })
     }
 }
 
@@ -86,9 +88,9 @@ impl PresenceRecord {
 
     /// Returns the bounds on the true time at `monotonic_time` of the boot of `seal`.
     pub fn get_time_at(&self, seal: &SealBody, monotonic_time: u64, policy: &ClockPolicy) -> Interval {
-        let references = self.references.iter().map(|reference| &reference.body).filter(|it| it.boot == seal.boot);
+        let references = self.references.iter().map(|reference| &reference.body).filter(|body| body.boot == seal.boot);
         let source =
-            std::iter::once(seal).chain(references).find_map(|it| Some((it.time_estimate?, it.monotonic_time)));
+            std::iter::once(seal).chain(references).find_map(|body| Some((body.time_estimate?, body.monotonic_time)));
         source.map_or(Interval::UNBOUNDED, |(estimate, source_time)| {
             policy.carry(estimate.into(), to_signed_time(source_time), to_signed_time(monotonic_time))
         })

@@ -56,8 +56,8 @@ impl<'a> StatedChain<'a> {
     ) -> Result<Self, E> {
         let (earlier, later) = planner.summaries.split_at(planner.narrowed.bracketed.end);
         let mut summaries = Vec::from_iter(earlier.iter().copied().chain(&planner.closing.summaries));
-        let (end, last_sequence) = (summaries.len(), summaries.last().map(|it| it.range.sequences.last));
-        summaries.extend(later.iter().filter(|it| Some(it.range.sequences.first) > last_sequence));
+        let (end, last_sequence) = (summaries.len(), summaries.last().map(|summary| summary.range.sequences.last));
+        summaries.extend(later.iter().filter(|candidate| Some(candidate.range.sequences.first) > last_sequence));
         let mut lists = Vec::new();
         for summary in planner.last_source_list.iter().chain(&summaries[planner.narrowed.bracketed.start..end]) {
             if StatementKind::SourceLists.is_in(summary) {
@@ -68,8 +68,9 @@ impl<'a> StatedChain<'a> {
     }
 
     fn promises_watermarks(&self, boot: u32) -> bool {
-        let has_watermark =
-            |it: &&Summary| [it.first.boot, it.last.boot] == [boot; 2] && StatementKind::LastWatermark.is_in(it);
+        let has_watermark = |summary: &&Summary| {
+            [summary.first.boot, summary.last.boot] == [boot; 2] && StatementKind::LastWatermark.is_in(summary)
+        };
         self.lists.iter().any(|list| list.clocks.boot == boot) || self.summaries.iter().any(has_watermark)
     }
 

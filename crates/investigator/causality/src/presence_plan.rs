@@ -5,10 +5,11 @@ use cbb_format::{Seal, Summary, SummaryFlags, system};
 use crate::geometry::Overlap;
 use crate::narrowing::has_branches;
 use crate::presence_holes::StatedChain;
+use crate::presence_planner::{PoseNeighbours, PresencePlanner};
 use crate::presence_prefix::can_end_prefix;
 use crate::{
-    ClockPolicy, Closing, Hole, IndexedAbsence, Interval, MAX_LINKING_ENTRIES, Narrowed, Presence, PresenceRecord,
-    Region, Statement, StatementKind, Window, to_signed_time,
+    Hole, IndexedAbsence, Interval, MAX_LINKING_ENTRIES, Narrowed, Presence, PresenceRecord, Region, Statement,
+    StatementKind, to_signed_time,
 };
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
@@ -18,46 +19,6 @@ const MAX_ZONE_INTERVALS: usize = 1024;
 
 /// A hash-linked run: the sequence before which it needs no seal, and its last summary.
 type StoredRun<'a> = (u64, &'a Summary);
-
-/// The poses next to the run that spans a window.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PoseNeighbours<'a> {
-    /// The last summary with a pose before the run.
-    pub previous: Option<&'a Summary>,
-    /// The first summary with a pose after the run.
-    pub next: Option<&'a Summary>,
-    /// Whether every entry from `previous` to the run can be read, and none is an overflow or a recovery.
-    pub is_previous_linked: bool,
-    /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
-    pub can_be_bridge: bool,
-    /// Whether the robot came from another site before the window. Its first zone then does not stand for earlier times.
-    pub has_moved: bool,
-}
-
-/// The summaries of one stream around a window.
-#[derive(Clone, Copy, Debug)]
-pub struct PresencePlanner<'a> {
-    /// In ascending order of first sequence.
-    pub summaries: &'a [&'a Summary],
-    /// What the window and the greatest delay after it need of `summaries`.
-    pub narrowed: &'a Narrowed,
-    /// What follows `narrowed.bracketed` until the window is settled.
-    pub closing: &'a Closing,
-    /// The last summary with a source list before `narrowed.bracketed`.
-    pub last_source_list: Option<&'a Summary>,
-    /// The selected window.
-    pub window: Window,
-    /// The robot's clock policy.
-    pub policy: &'a ClockPolicy,
-    /// The parts of the selected area.
-    pub regions: &'a [Region<'a>],
-    /// The poses next to `narrowed.bracketed`.
-    pub neighbours: PoseNeighbours<'a>,
-    /// An incomplete robot with entries in the window is read if it has fewer, and then proves its own holes.
-    pub min_attested_entries: u64,
-    /// Whether the absence must follow from the seals alone, because a bundle will hold it.
-    pub needs_proof: bool,
-}
 
 impl PresencePlanner<'_> {
     /// Returns the record that stands for the entries of `narrowed`, if the answer needs none of those.
@@ -71,13 +32,15 @@ impl PresencePlanner<'_> {
     ) -> Result<Option<PresenceRecord>, E> {
         let run = self.get_run();
         let needed_flags = SummaryFlags(SummaryFlags::UNMERGED.0 | SummaryFlags::EXPIRED.0);
-        let is_needed = |it: &&Summary| {
-            !it.subjects.is_empty() || it.flags.intersects(needed_flags) || it.has_type(system::UNCONFIRMED_ZONE)
+        let is_needed = |summary: &&Summary| {
+            !summary.subjects.is_empty()
+                || summary.flags.intersects(needed_flags)
+                || summary.has_type(system::UNCONFIRMED_ZONE)
         };
         // A bundle reads such a robot and names its expired payloads, so a query must too.
-        let needs_proof = self.needs_proof || run.iter().any(|it| it.flags.intersects(SummaryFlags::REDACTED));
+        let needs_proof = self.needs_proof || run.iter().any(|member| member.flags.intersects(SummaryFlags::REDACTED));
         let overlaps = Vec::from_iter(self.regions.iter().map(|region| {
-            run.chunk_by(|left, right| left.zones == right.zones).map(|it| region.measure_zones(it[0])).max()
+            run.chunk_by(|left, right| left.zones == right.zones).map(|group| region.measure_zones(group[0])).max()
         }));
         let is_candidate = |index: &usize| overlaps[*index].is_some_and(|overlap| overlap != Overlap::Whole);
         let candidates = (0..overlaps.len()).filter(is_candidate);
@@ -129,11 +92,13 @@ impl PresencePlanner<'_> {
     /// Returns whether the summaries show all that is missing of the window. Otherwise only entries can.
     fn can_list_holes(&self) -> bool {
         let irregular = [SummaryFlags::OVERFLOW, SummaryFlags::REDACTED, SummaryFlags::EXPIRED];
-        let has_irregular_flag = |it: &&Summary| irregular.iter().any(|&flag| it.flags.intersects(flag));
+        let has_irregular_flag = |summary: &&Summary| irregular.iter().any(|&flag| summary.flags.intersects(flag));
         let summaries = Vec::from_iter(
             self.summaries[..self.narrowed.bracketed.end].iter().copied().chain(&self.closing.summaries),
         );
-        let is_opaque = |it: &&Summary| it.first.boot != it.last.boot || it.flags.intersects(SummaryFlags::EXPIRED);
+        let is_opaque = |summary: &&Summary| {
+            summary.first.boot != summary.last.boot || summary.flags.intersects(SummaryFlags::EXPIRED)
+        };
         (self.narrowed.is_regular || !self.get_run().iter().any(has_irregular_flag))
             && !summaries[self.narrowed.bracketed.start..].iter().any(is_opaque)
             && !has_branches(self.summaries)
@@ -208,7 +173,9 @@ impl PresencePlanner<'_> {
     ) -> Result<bool, E> {
         let (first, last) = (&seals[0].body, &seals[seals.len() - 1].body);
         let later = self.get_run().iter().copied().chain(self.neighbours.next);
-        let next = later.filter(|it| it.range.sequences.last > last.sequence).find_map(|it| it.bounds);
+        let next = later
+            .filter(|candidate| candidate.range.sequences.last > last.sequence)
+            .find_map(|candidate| candidate.bounds);
         let mut boxes = seals.iter().filter_map(|seal| seal.body.bounds);
         if region.meets_path(boxes.clone().next_back().into_iter().chain(next)) {
             return Ok(false);
@@ -222,17 +189,22 @@ impl PresencePlanner<'_> {
 
     /// Returns the first summary of `boot` from `sequence` on whose final seal has a time estimate.
     fn find_dated_summary(&self, boot: u32, sequence: u64) -> Option<&Summary> {
-        let later = &self.summaries[self.summaries.partition_point(|it| it.range.sequences.last < sequence)..];
-        later.iter().copied().take_while(|it| it.last.boot == boot).find(|it| it.time_estimate.is_some())
+        let later =
+            &self.summaries[self.summaries.partition_point(|summary| summary.range.sequences.last < sequence)..];
+        later
+            .iter()
+            .copied()
+            .take_while(|candidate| candidate.last.boot == boot)
+            .find(|candidate| candidate.time_estimate.is_some())
     }
 
     /// Returns whether the final seal of `summary` is certainly after every entry whose event can be in the window.
     fn is_sealed_after(&self, summary: &Summary) -> bool {
         self.find_dated_summary(summary.last.boot, summary.range.sequences.last).is_some_and(|source| {
-            let [from, to] = [source, summary].map(|it| to_signed_time(it.last.monotonic_time));
-            source
-                .time_estimate
-                .is_some_and(|it| self.policy.carry(it.into(), from, to).is_after(self.window.add_max_delay()))
+            let [from, to] = [source, summary].map(|end| to_signed_time(end.last.monotonic_time));
+            source.time_estimate.is_some_and(|estimate| {
+                self.policy.carry(estimate.into(), from, to).is_after(self.window.add_max_delay())
+            })
         })
     }
 
@@ -244,12 +216,14 @@ impl PresencePlanner<'_> {
             // The last entry before the window is at most the end of the first summary that is not before it.
             let last =
                 self.summaries[self.narrowed.overlapping.start.min(self.summaries.len() - 1)].range.sequences.last;
-            let is_recent = |it: &&Summary| last.saturating_sub(it.range.sequences.first) <= MAX_LINKING_ENTRIES;
+            let is_recent =
+                |summary: &&Summary| last.saturating_sub(summary.range.sequences.first) <= MAX_LINKING_ENTRIES;
             // A seal's box can have a later pose, which does not stand for the time since a recovery.
-            let is_linked = is_previous_linked && !self.get_run().iter().any(|it| it.has_type(system::RECOVERY));
+            let is_linked =
+                is_previous_linked && !self.get_run().iter().any(|member| member.has_type(system::RECOVERY));
             let Summary { zones, last_zone, .. } = previous.filter(|_| is_linked).filter(is_recent)?;
             zones.len() == 1
-                && self.get_run().iter().all(|it| it.zones == *zones)
+                && self.get_run().iter().all(|member| member.zones == *zones)
                 && self.regions[region_index].can_poses_exclude(last_zone)
         };
         Some(IndexedAbsence { region_index, is_conclusive })

@@ -26,8 +26,9 @@ impl Tournament {
     #[inline]
     pub fn set_track(&mut self, track: usize, interval: Option<Interval>) {
         let to_unsigned = |time: i64| u128::from(time.cast_unsigned() ^ 1 << 63);
-        let mut entry =
-            interval.map_or(Self::EMPTY, |it| (to_unsigned(it.earliest) << 64 | to_unsigned(it.latest), track));
+        let mut entry = interval.map_or(Self::EMPTY, |interval| {
+            (to_unsigned(interval.earliest) << 64 | to_unsigned(interval.latest), track)
+        });
         let mut index = self.nodes.len() / 2 + track;
         self.nodes[index] = entry;
         while index > 1 {

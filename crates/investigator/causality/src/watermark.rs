@@ -41,7 +41,8 @@ pub struct SettledTimes<'a> {
 impl<'a> SettledTimes<'a> {
     /// `times` are the bounds of `entries`. `delay_margin_ns` applies only to boots without watermarks.
     pub fn new(entries: &'a [ChainEntry], times: &'a [EntryTime], delay_margin_ns: i64) -> Self {
-        let promises = entries.iter().filter(|it| matches!(it.kind, EntryKind::Sources | EntryKind::Watermark { .. }));
+        let promises =
+            entries.iter().filter(|entry| matches!(entry.kind, EntryKind::Sources | EntryKind::Watermark { .. }));
         let promising_boots = promises.map(|entry| entry.boot).collect();
         let mut settled =
             Self { entries, times, delay_margin_ns, promising_boots, steps: Vec::new(), watermarks: Vec::new() };
@@ -95,7 +96,7 @@ impl<'a> SettledTimes<'a> {
     pub fn list_promises(&self, window: Window) -> impl Iterator<Item = bool> {
         let start = self.times.partition_point(|time| time.interval.is_before(window)).saturating_sub(1);
         let end = self.find_closing_index(window).map_or(self.entries.len(), |index| index + 1);
-        let boots = self.entries[start..end].chunk_by(|left, right| left.boot == right.boot).map(|it| it[0].boot);
+        let boots = self.entries[start..end].chunk_by(|left, right| left.boot == right.boot).map(|group| group[0].boot);
         boots.filter(|&boot| boot > 0).map(|boot| self.promising_boots.contains(&boot))
     }
 
@@ -104,8 +105,11 @@ impl<'a> SettledTimes<'a> {
     pub(crate) fn find_watermark_before_loss(&self, index: usize, start_monotonic_time: i64) -> Option<i64> {
         // The lag and the age are both rounded to milliseconds.
         let start = (self.entries[index].boot, start_monotonic_time.saturating_add(MILLISECOND_NS));
-        let count = self.watermarks.partition_point(|it| it.index < index && it.position <= start);
+        let count = self.watermarks.partition_point(|watermark| watermark.index < index && watermark.position <= start);
         // If an earlier boot read another clock, every positive reading of this one is later than all of that boot.
-        self.watermarks[..count].iter().rfind(|it| it.position.1 <= start.1).map(|it| it.time)
+        self.watermarks[..count]
+            .iter()
+            .rfind(|watermark| watermark.position.1 <= start.1)
+            .map(|watermark| watermark.time)
     }
 }

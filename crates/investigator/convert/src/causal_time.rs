@@ -1,15 +1,23 @@
 //! One timestamp per event, for tools that order events by time.
 
-use cbb_evidence::{Answer, Interval};
+use cbb_evidence::{Answer, Event, Interval};
 use cbb_spill::SpillVec;
 
 /// Returns a time for each listed event, in units of `unit_ns` since the Unix epoch.
 ///
 /// It is the event's `earliest`, raised where necessary to one unit after its predecessor in the
-/// answer. Sorting by it therefore reproduces the causal order.
+/// answer. Sorting by it therefore reproduces the causal order. A retained event from before the window is
+/// moved to the start of the others, so that a value of last month does not stretch the file to a month.
 pub(crate) fn assign_causal_times(answer: &Answer, unit_ns: u64) -> SpillVec<u64> {
-    let intervals = answer.events().map(|event| event.interval());
-    assign_increasing_times(intervals, get_window_start(answer), unit_ns)
+    let (window_start, is_state) =
+        (get_window_start(answer), |event: &Event<'_>| event.is_retained() && event.is_context());
+    let other_starts = answer.events().filter(|event| !is_state(event)).map(|event| event.interval().earliest);
+    let start = other_starts.filter(|time| *time > 0).fold(window_start, i64::min);
+    let move_state = |event: Event<'_>| match event.interval() {
+        Interval { earliest, latest } if is_state(&event) => Interval::new(earliest.max(start), latest.max(start)),
+        interval => interval,
+    };
+    assign_increasing_times(answer.events().map(move_state), window_start, unit_ns)
 }
 
 /// Returns the start of the window, or for a path proof the first known bound of its steps.

@@ -12,34 +12,64 @@ use crate::{ExportError, FileEncoder};
 /// Without the byte order mark, Excel reads the file in the system's legacy encoding.
 const HEADER: &str = "\u{feff}position,robot,chain,boot,sequence,hash,type,zone,earliest,latest,time_basis,\
 wall_time,saved,context,unsealed,after_revocation,urgent,retained,observed,redacted,source,x,y,heading,\
-subjects,citations,payload,payload_base64,delay_min_ns,delay_max_ns\r\n";
-/// Excel continues a cell of over 32,767 characters as a new cell, which it may evaluate.
+subjects,citations,payload,payload_base64,delay_min_ns,delay_max_ns";
+/// Excel continues a cell of over 32,767 characters as a new cell, which it may evaluate. This leaves room for an apostrophe.
+pub(crate) const MAX_CELL_BYTES: usize = 32_766;
 const MAX_PAYLOAD_TEXT_BYTES: usize = 32_000;
+/// The columns whose values can exceed a cell. Such a value continues in the further columns `NAME_1`, `NAME_2` and so on.
+const LONG_COLUMNS: [&str; 3] = ["subjects", "citations", "payload_base64"];
+/// Stands in the place of such a value. It is neither JSON nor base64, so a reader that does not know it fails.
+pub(crate) const SPLIT_MARKER: &[u8] = b"split";
+/// A part has this many bytes, and up to 3 more that complete a character.
+const PART_BYTES: usize = 32_000;
+/// This many subjects or citations fit a cell, whatever their names are.
+const MAX_SHORT_LIST_LENGTH: usize = 16;
 /// A spreadsheet whose delimiter is not the comma ignores this file's quotes, and starts a cell after these.
 const SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
 const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 /// Writes RFC 4180 CSV with one row per event. The format has no room for the coverage.
-pub struct CsvEncoder;
+pub struct CsvEncoder {
+    /// The number of further columns for each of [`LONG_COLUMNS`].
+    part_counts: [usize; 3],
+}
 
 impl FileEncoder for CsvEncoder {
     type Part = Vec<u8>;
     type Writer = ();
     const PART_BYTES: usize = 1 << 20;
 
-    fn start_file(_: &Answer) -> Result<(Self, ()), ExportError> {
-        Ok((Self, ()))
+    fn start_file(answer: &Answer) -> Result<(Self, ()), ExportError> {
+        let (mut max_lengths, mut json) = ([0; 3], Vec::new());
+        for event in answer.events() {
+            for (column, count) in [event.subjects().len(), event.citations().len()].into_iter().enumerate() {
+                if count > MAX_SHORT_LIST_LENGTH {
+                    write_list(&event, column, &mut json);
+                    max_lengths[column] = max_lengths[column].max(json.len());
+                    json.clear();
+                }
+            }
+            max_lengths[2] = max_lengths[2].max(event.payload_length().div_ceil(3) * 4);
+        }
+        let count_parts = |length: usize| if length > MAX_CELL_BYTES { length.div_ceil(PART_BYTES) } else { 0 };
+        Ok((Self { part_counts: max_lengths.map(count_parts) }, ()))
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Vec<u8>, ExportError> {
         let (output, mut payloads) = (Vec::with_capacity(2 * Self::PART_BYTES), answer.payload_reader());
-        let mut writer = RowWriter { output, ..RowWriter::default() };
+        let mut writer = RowWriter::new(output);
         if positions.start == 0 {
-            writer.output.extend_from_slice(HEADER.as_bytes());
+            writer.push_plain(HEADER.as_bytes());
+            for (name, part_count) in LONG_COLUMNS.into_iter().zip(self.part_counts) {
+                (1..=part_count).for_each(|number| writer.push_plain(format!("{name}_{number}").as_bytes()));
+            }
+            writer.end_row();
         }
         for position in positions {
             let event = answer.get_event(position);
             writer.write_event(position, &event, payloads.read(&event)?);
+            writer.push_parts(self.part_counts);
+            writer.end_row();
         }
         Ok(writer.output)
     }
@@ -55,16 +85,22 @@ impl FileEncoder for CsvEncoder {
 
 /// Appends cells, each with a comma after it.
 #[derive(Default)]
-struct RowWriter {
-    output: Vec<u8>,
+pub(crate) struct RowWriter {
+    pub output: Vec<u8>,
     /// The JSON of the next cell.
     cell: Vec<u8>,
     base64_text: String,
+    /// The values of this row that exceed their cell, for each of [`LONG_COLUMNS`].
+    long_values: [String; 3],
     /// For `earliest`, `latest` and `wall_time`.
     time_writers: [TimeWriter; 3],
 }
 
 impl RowWriter {
+    pub fn new(output: Vec<u8>) -> Self {
+        Self { output, ..Self::default() }
+    }
+
     fn write_event(&mut self, position: usize, event: &Event<'_>, payload: Option<&[u8]>) {
         self.push_integer(position as u64);
         self.push_text(event.robot());
@@ -93,49 +129,90 @@ impl RowWriter {
         self.push_text(event.source().unwrap_or_default());
         let pose = event.pose().map(|pose| <[f64; 3]>::from(pose.to_metres()));
         (0..3).for_each(|index| self.push_json(pose.map(|pose| pose[index])));
-        self.push_json(Some(Vec::from_iter(event.subjects())).filter(|subjects| !subjects.is_empty()));
-        if event.citations().len() > 0 {
-            write_citation_array(event, &mut self.cell);
+        for (column, count) in [event.subjects().len(), event.citations().len()].into_iter().enumerate() {
+            if count > 0 {
+                write_list(event, column, &mut self.cell);
+            }
+            if self.cell.len() > MAX_CELL_BYTES {
+                let json = std::mem::replace(&mut self.cell, SPLIT_MARKER.to_vec());
+                self.long_values[column] = String::from_utf8(json).expect("JSON is UTF-8");
+            }
+            append_quoted(&self.cell, false, &mut self.output);
+            self.cell.clear();
         }
-        self.push_json_cell();
         let payload = payload.unwrap_or_default();
-        self.push_text(decode_text(payload).filter(|text| text.len() <= MAX_PAYLOAD_TEXT_BYTES).unwrap_or_default());
-        let mut base64_text = std::mem::take(&mut self.base64_text);
-        base64_text.clear();
-        base64_simd::STANDARD.encode_append(payload, &mut base64_text);
-        self.output.extend(needs_apostrophe(&base64_text).then_some(b'\''));
-        self.push_plain(base64_text.as_bytes());
-        self.base64_text = base64_text;
+        // Apostrophes make a text at most twice as long.
+        let fits_cell = |text: &&str| {
+            text.len() <= MAX_CELL_BYTES / 2
+                || (text.len() <= MAX_PAYLOAD_TEXT_BYTES && escape_formulas(text).len() <= MAX_CELL_BYTES)
+        };
+        self.push_text(decode_text(payload).filter(fits_cell).unwrap_or_default());
+        if payload.len().div_ceil(3) * 4 > MAX_CELL_BYTES {
+            base64_simd::STANDARD.encode_append(payload, &mut self.long_values[2]);
+            self.push_plain(SPLIT_MARKER);
+        } else {
+            self.push_base64(payload);
+        }
         let delays = Vec::from_iter(event.citations().map(|citation| event.compute_delay(&citation)));
         for (_, get_bound) in DELAY_COLUMNS {
             let bounds = Vec::from_iter(delays.iter().map(|delay| delay.and_then(get_bound)));
             self.push_json(Some(bounds).filter(|bounds| !bounds.is_empty()));
         }
+    }
+
+    /// Pushes `part_counts` cells with the parts of each of `long_values`, and empties those.
+    fn push_parts(&mut self, part_counts: [usize; 3]) {
+        for (column, part_count) in part_counts.into_iter().enumerate() {
+            let value = std::mem::take(&mut self.long_values[column]);
+            let find_start = |index: usize| value.ceil_char_boundary(index * PART_BYTES);
+            (0..part_count).for_each(|index| self.push_text(&value[find_start(index)..find_start(index + 1)]));
+        }
+    }
+
+    pub fn end_row(&mut self) {
         self.output.pop();
         self.output.extend_from_slice(b"\r\n");
     }
 
-    /// Pushes the JSON in `cell`, in which a semicolon can only be part of a string.
+    pub fn push_base64(&mut self, bytes: &[u8]) {
+        let mut base64_text = std::mem::take(&mut self.base64_text);
+        base64_text.clear();
+        base64_simd::STANDARD.encode_append(bytes, &mut base64_text);
+        self.output.extend(needs_apostrophe(&base64_text).then_some(b'\''));
+        self.push_plain(base64_text.as_bytes());
+        self.base64_text = base64_text;
+    }
+
+    /// Pushes the JSON that `write` appends.
+    pub fn push_json_text(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        write(&mut self.cell);
+        self.push_json_cell();
+    }
+
+    /// Pushes the JSON in `cell`.
     fn push_json_cell(&mut self) {
-        if self.cell.contains(&b';') {
-            self.cell = Vec::from_iter(self.cell.split(|&byte| byte == b';')).join(&br"\u003b"[..]);
-        }
+        escape_semicolons(&mut self.cell);
         append_quoted(&self.cell, false, &mut self.output);
         self.cell.clear();
     }
 
     /// Pushes `text`, which needs no quotes.
-    fn push_plain(&mut self, text: &[u8]) {
+    pub fn push_plain(&mut self, text: &[u8]) {
         self.output.extend_from_slice(text);
         self.output.push(b',');
     }
 
-    fn push_text(&mut self, text: &str) {
+    pub fn push_text(&mut self, text: &str) {
         if text.is_empty() {
             return self.output.push(b',');
         }
         let escaped = escape_formulas(text);
         append_quoted(escaped.as_bytes(), needs_apostrophe(text) && !escaped.starts_with('\''), &mut self.output);
+    }
+
+    /// Pushes `text`, which is already protected from spreadsheets.
+    pub fn push_escaped(&mut self, text: &str) {
+        append_quoted(text.as_bytes(), false, &mut self.output);
     }
 
     fn push_integer(&mut self, value: u64) {
@@ -148,7 +225,13 @@ impl RowWriter {
     }
 
     fn push_time(&mut self, writer_index: usize, time: i64) {
-        self.time_writers[writer_index].write(time, &mut self.cell);
+        let mut time_writer = std::mem::take(&mut self.time_writers[writer_index]);
+        self.push_time_with(&mut time_writer, time);
+        self.time_writers[writer_index] = time_writer;
+    }
+
+    pub fn push_time_with(&mut self, time_writer: &mut TimeWriter, time: i64) {
+        time_writer.write(time, &mut self.cell);
         // The writer produces a JSON string; the cell is its contents.
         self.output.extend_from_slice(&self.cell[1..self.cell.len() - 1]);
         self.output.push(b',');
@@ -159,6 +242,24 @@ impl RowWriter {
         let Some(value) = value else { return self.output.push(b',') };
         serde_json::to_writer(&mut self.cell, &value).expect("writing to a Vec cannot fail");
         self.push_json_cell();
+    }
+}
+
+/// Writes the JSON of `event` for the first or the second of [`LONG_COLUMNS`] to the empty `json`.
+fn write_list(event: &Event<'_>, column: usize, json: &mut Vec<u8>) {
+    match column {
+        0 => {
+            serde_json::to_writer(&mut *json, &Vec::from_iter(event.subjects())).expect("writing to a Vec cannot fail")
+        }
+        _ => write_citation_array(event, json),
+    }
+    escape_semicolons(json);
+}
+
+/// In `json`, a semicolon can only be part of a string.
+fn escape_semicolons(json: &mut Vec<u8>) {
+    if json.contains(&b';') {
+        *json = Vec::from_iter(json.split(|&byte| byte == b';')).join(&br"\u003b"[..]);
     }
 }
 
@@ -194,6 +295,11 @@ pub fn escape_formulas(text: &str) -> Cow<'_, str> {
         return Cow::Borrowed(text);
     }
     text.split_inclusive(SEPARATORS).flat_map(|part| [if is_unsafe(part) { "'" } else { "" }, part]).collect()
+}
+
+/// Returns the text from which [`RowWriter::push_text`] has made `cell`.
+pub(crate) fn restore_text(cell: &str) -> String {
+    cell.split_inclusive(SEPARATORS).map(|part| part.strip_prefix('\'').unwrap_or(part)).collect()
 }
 
 /// Returns whether a spreadsheet could read `text` as a formula, a number, a date or a Boolean.

@@ -21,6 +21,9 @@ pub enum ExportError {
     /// The answer exceeds a limit of MCAP.
     #[error("cannot write MCAP: {0}")]
     Mcap(#[from] mcap::McapError),
+    /// The rows exceed a limit of Arrow.
+    #[error("cannot write Arrow: {0}")]
+    Arrow(#[from] arrow_schema::ArrowError),
     /// The answer exceeds a limit of Parquet.
     #[error("cannot write Parquet: {0}")]
     Parquet(#[from] parquet::errors::ParquetError),

@@ -1,20 +1,23 @@
 //! MCAP with the recorded schemas, and log times in causal order.
 
+mod poses;
+
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
 use cbb_evidence::{Answer, Event, EventId, SchemaIndex};
-use cbb_format::{ChannelSchema, OriginalTimes, SchemaDefinition};
+use cbb_format::{ChannelSchema, OriginalTimes, Pose, SchemaDefinition};
 use cbb_spill::SpillVec;
 use mcap::records::MessageHeader;
 use parking_lot::Mutex;
 
+use self::poses::PoseMessage;
 use crate::causal_time::assign_causal_times;
-use crate::encoder::{COVERAGE_KEY, encode_coverage};
+use crate::encoder::{COVERAGE_KEY, encode_coverage, get_coverage};
 use crate::mcap_container::{ChannelRegistry, Chunk, Container, Definitions};
 use crate::ros1_message::Ros1Converter;
-use crate::ros2_profile::{TopicNames, Wrapper, is_ros2_channel};
+use crate::ros2_profile::{TopicNames, Wrapper, describe_image_channel, is_ros2_channel, write_image_message};
 use crate::ros2_types::TypeRegistry;
 use crate::{ExportError, FileEncoder};
 
@@ -35,6 +38,9 @@ pub struct Encoder<const IS_ROS2: bool> {
     registry: Arc<Mutex<ChannelRegistry>>,
     /// Used in the `ros2` profile.
     topic_names: Mutex<TopicNames>,
+    pose_channels: Vec<(PoseMessage, ChannelSchema)>,
+    /// Of the payloads that are image files, in the `ros2` profile.
+    image_channel: Option<ChannelSchema>,
 }
 
 /// A recorded schema in the form that the file has.
@@ -95,6 +101,8 @@ enum Encoding {
     Json,
     Opaque,
     Wrapped(Wrapper),
+    /// As a `CompressedImage`, beside the wrapped file.
+    Image,
 }
 
 impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
@@ -118,16 +126,38 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<McapPart, ExportError> {
         let (mut part, mut payloads) = (McapPart::default(), answer.payload_reader());
-        let mut channel_indexes = HashMap::new();
+        let (mut channel_indexes, mut pose_indexes) = (HashMap::new(), HashMap::new());
+        // A parked robot has only its last pose before the window.
+        let last_poses =
+            get_coverage(answer).filter(|_| positions.contains(&0)).into_iter().flat_map(|summary| &summary.last_poses);
+        for last in last_poses {
+            let actor = last.vehicle.as_deref().unwrap_or(&last.robot);
+            self.append_pose(&mut part, &mut pose_indexes, (actor, last.pose), last.sequence, self.log_times[0]);
+        }
         for position in positions {
             let event = answer.get_event(position);
+            // A viewer could not show that a pose is in doubt.
+            let is_trusted =
+                || !(event.is_context() || event.is_forked() || event.is_unsealed() || event.is_after_revocation());
+            if let Some(pose) = event.pose().filter(|_| is_trusted()) {
+                let actor = event.get_vehicle().unwrap_or(event.robot());
+                self.append_pose(
+                    &mut part,
+                    &mut pose_indexes,
+                    (actor, pose),
+                    event.sequence(),
+                    self.log_times[position],
+                );
+            }
             let Some(payload) = payloads.read(&event)? else {
                 part.redacted_count += 1;
                 continue;
             };
             let (schema, start) = (self.find_schema(answer, &event), part.payloads.len());
             // No CDR message is empty, but the recorder omits a payload that exceeds its limit.
-            let is_omitted = IS_ROS2 && payload.is_empty() && schema.is_some_and(|(_, it)| it.converter.is_none());
+            let is_omitted = IS_ROS2
+                && payload.is_empty()
+                && schema.is_some_and(|(_, channel_schema)| channel_schema.converter.is_none());
             let encoding = match schema {
                 Some((id, schema)) if !is_omitted && schema.write_message(payload, &mut part.payloads) => {
                     Encoding::Recorded(id)
@@ -142,25 +172,28 @@ impl<const IS_ROS2: bool> FileEncoder for Encoder<IS_ROS2> {
                     if is_json_object(payload) { Encoding::Json } else { Encoding::Opaque }
                 }
             };
-            let key = (
-                event.id().track,
-                event.event_type(),
-                get_vehicle(&event),
-                encoding,
-                list_labels(&event).map(|(_, is_set)| is_set),
-            );
-            let channel_index = *channel_indexes.entry(key).or_insert_with(|| {
-                part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| &schema.channel)));
-                part.channels.len() - 1
-            });
+            let (payload_end, log_time) = (part.payloads.len(), self.log_times[position]);
+            let has_image = self.image_channel.is_some()
+                && matches!(encoding, Encoding::Wrapped(_))
+                && write_image_message(payload, event.robot(), log_time, &mut part.payloads);
+            let image = has_image.then_some((Encoding::Image, payload_end..part.payloads.len()));
             let original_times = event.source().and_then(|source| OriginalTimes::split_source(source).1);
             let header = MessageHeader {
                 channel_id: 0,
                 sequence: event.sequence() as u32,
-                log_time: self.log_times[position],
+                log_time,
                 publish_time: original_times.map_or(event.wall_time().max(0) as u64, |times| times.publish_time),
             };
-            part.messages.push((channel_index, header, start..part.payloads.len()));
+            for (encoding, range) in [(encoding, start..payload_end)].into_iter().chain(image) {
+                let labels = list_labels(&event).map(|(_, is_set)| is_set);
+                let key = (event.id().track, event.event_type(), get_vehicle(&event), encoding, labels);
+                let channel_index = *channel_indexes.entry(key).or_insert_with(|| {
+                    let schema = schema.map(|(_, schema)| &schema.channel);
+                    part.channels.push(self.describe_channel(&event, encoding, schema));
+                    part.channels.len() - 1
+                });
+                part.messages.push((channel_index, header, range));
+            }
         }
         Ok(part)
     }
@@ -210,7 +243,8 @@ impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
         for event in answer.events() {
             topics.insert((event.robot(), event.event_type()));
             if let Some(id) = self.schema_index.find_entry(answer, &event).filter(|id| !self.schemas.contains_key(id)) {
-                let channel = payloads.read(&answer.get_event_by_id(id))?.and_then(|it| ChannelSchema::decode(it).ok());
+                let channel =
+                    payloads.read(&answer.get_event_by_id(id))?.and_then(|payload| ChannelSchema::decode(payload).ok());
                 let schema = channel.and_then(|channel| match IS_ROS2 {
                     true => SchemaEntry::convert_to_ros2(channel, &mut types),
                     false => Some(SchemaEntry { channel, converter: None }),
@@ -218,10 +252,40 @@ impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
                 self.schemas.insert(id, schema);
             }
         }
+        // The recorded types keep their names if they differ from these.
+        for message in PoseMessage::ALL.into_iter().filter(|_| IS_ROS2) {
+            let entry = SchemaEntry::convert_to_ros2(message.describe_channel(), &mut types);
+            self.pose_channels.extend(entry.map(|entry| (message, entry.channel)));
+        }
+        if IS_ROS2 {
+            self.image_channel =
+                SchemaEntry::convert_to_ros2(describe_image_channel(), &mut types).map(|image| image.channel);
+        }
         topics
             .into_iter()
             .for_each(|(robot, name)| self.topic_names.lock().reserve_name(self.format_topic(robot, name)));
         Ok(())
+    }
+
+    /// Appends the messages of the pose of `actor` to `part`. `channel_indexes` has the part's channels of poses.
+    fn append_pose<'a>(
+        &self,
+        part: &mut McapPart,
+        channel_indexes: &mut HashMap<(PoseMessage, &'a str), usize>,
+        (actor, pose): (&'a str, Pose),
+        sequence: u64,
+        time: u64,
+    ) {
+        for (message, channel) in &self.pose_channels {
+            let channel_index = *channel_indexes.entry((*message, actor)).or_insert_with(|| {
+                part.channels.push((message.format_topic(actor), channel.clone()));
+                part.channels.len() - 1
+            });
+            let start = part.payloads.len();
+            message.write_message(actor, pose, time, &mut part.payloads);
+            let header = MessageHeader { channel_id: 0, sequence: sequence as u32, log_time: time, publish_time: time };
+            part.messages.push((channel_index, header, start..part.payloads.len()));
+        }
     }
 
     /// Returns the schema that is in force for `event`, with the id of its entry.
@@ -245,6 +309,7 @@ impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
     ) -> (String, ChannelSchema) {
         let mut channel = match encoding {
             Encoding::Wrapped(wrapper) => wrapper.describe_channel(),
+            Encoding::Image => self.image_channel.clone().unwrap_or_default(),
             Encoding::Json => {
                 let (name, encoding, data) = ("Object".into(), "jsonschema".into(), r#"{"type": "object"}"#.into());
                 let schema = Some(SchemaDefinition { name, encoding, data });
@@ -259,7 +324,13 @@ impl<const IS_ROS2: bool> Encoder<IS_ROS2> {
         // A recording that was exported before has these keys, and they describe its earlier events.
         channel.metadata.retain(|key, _| !key.starts_with("cbb."));
         channel.metadata.extend(metadata.map(|(key, value)| (key.to_owned(), value.to_owned())));
-        (self.format_topic(robot, event_type), channel)
+        let mut topic = self.format_topic(robot, event_type);
+        if encoding == Encoding::Image {
+            // `image_transport` names the compressed form of a topic in this way.
+            topic.push_str("/compressed");
+            channel.metadata.insert("cbb.derived".to_owned(), "image".to_owned());
+        }
+        (topic, channel)
     }
 }
 

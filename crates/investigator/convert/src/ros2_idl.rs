@@ -15,13 +15,13 @@ pub(crate) fn find_structure(text: &str, name: &str) -> Option<String> {
             '/' if rest.starts_with("/*") => find_end(2, "*/")?,
             '"' => {
                 let mut is_escaped = false;
-                2 + rest[1..].find(|it| {
-                    let is_end = it == '"' && !is_escaped;
-                    is_escaped = it == '\\' && !is_escaped;
+                2 + rest[1..].find(|character| {
+                    let is_end = character == '"' && !is_escaped;
+                    is_escaped = character == '\\' && !is_escaped;
                     is_end
                 })?
             }
-            '@' => 1 + rest[1..].find(|it: char| !it.is_ascii_alphanumeric() && it != '_')?,
+            '@' => 1 + rest[1..].find(|character: char| !character.is_ascii_alphanumeric() && character != '_')?,
             '(' | ')' => {
                 depth = if first == '(' { depth + 1 } else { depth.checked_sub(1)? };
                 1
@@ -58,7 +58,7 @@ fn convert_type(idl_type: &str) -> String {
         return format!("string<={bound}");
     }
     // The generator names the `typedef` of an array after its element and length.
-    if let Some((element, length)) = idl_type.rsplit_once("__").filter(|(_, it)| it.parse::<usize>().is_ok()) {
+    if let Some((element, length)) = idl_type.rsplit_once("__").filter(|(_, suffix)| suffix.parse::<usize>().is_ok()) {
         return format!("{}[{length}]", convert_type(&element.replace("__", "::")));
     }
     let primitive = PRIMITIVE_NAMES.iter().find(|(name, _)| *name == idl_type);

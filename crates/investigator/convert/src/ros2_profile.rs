@@ -4,6 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use cbb_format::{ChannelSchema, SchemaDefinition};
 
+use crate::detect_image_format;
+use crate::ros2_types::iter_suffixed_names;
+
 /// Leaves space for a suffix within the limit of 247 bytes.
 const MAX_TOPIC_BYTES: usize = 240;
 /// Declares little-endian CDR.
@@ -20,6 +23,19 @@ MSG: std_msgs/MultiArrayDimension
 string label
 uint32 size
 uint32 stride
+";
+const COMPRESSED_IMAGE_DEFINITION: &str = "\
+std_msgs/Header header
+string format
+uint8[] data
+================================================================================
+MSG: std_msgs/Header
+builtin_interfaces/Time stamp
+string frame_id
+================================================================================
+MSG: builtin_interfaces/Time
+int32 sec
+uint32 nanosec
 ";
 
 pub(crate) fn is_ros2_channel(channel: &ChannelSchema) -> bool {
@@ -56,6 +72,31 @@ impl Wrapper {
     }
 }
 
+/// Returns the channel of the messages that [`write_image_message`] writes.
+pub(crate) fn describe_image_channel() -> ChannelSchema {
+    let (name, data) = ("sensor_msgs/msg/CompressedImage".into(), COMPRESSED_IMAGE_DEFINITION.into());
+    let schema = Some(SchemaDefinition { name, encoding: "ros2msg".into(), data });
+    ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() }
+}
+
+/// Returns the fields of a `builtin_interfaces/Time`. `time` is in nanoseconds since the Unix epoch.
+pub(crate) fn convert_to_stamp(time: u64) -> [u32; 2] {
+    [(time / 1_000_000_000).min(i32::MAX as u64) as u32, (time % 1_000_000_000) as u32]
+}
+
+/// Appends `payload` to `output` as a little-endian `CompressedImage`. Returns false unless it is a JPEG or PNG file.
+pub(crate) fn write_image_message(payload: &[u8], frame_id: &str, time: u64, output: &mut Vec<u8>) -> bool {
+    let Some(format) = detect_image_format(payload) else { return false };
+    let start = output.len();
+    output.extend(CDR_HEADER.into_iter().chain(convert_to_stamp(time).into_iter().flat_map(u32::to_le_bytes)));
+    for (bytes, terminator) in [(frame_id.as_bytes(), &[0][..]), (format.as_bytes(), &[0]), (payload, &[])] {
+        output.resize(start + (output.len() - start).next_multiple_of(4), 0);
+        let length = ((bytes.len() + terminator.len()) as u32).to_le_bytes();
+        [&length, bytes, terminator].iter().for_each(|part| output.extend_from_slice(part));
+    }
+    true
+}
+
 /// Gives each topic and message type a valid name of its own.
 #[derive(Default)]
 pub(crate) struct TopicNames {
@@ -79,15 +120,10 @@ impl TopicNames {
         self.assigned.entry((topic.into(), type_name)).or_insert_with(|| {
             let base = convert_to_valid_name(topic);
             let mut names =
-                iter_suffixed_names(&base).filter(|name| self.owners.get(name).is_none_or(|it| it == topic));
+                iter_suffixed_names(&base).filter(|name| self.owners.get(name).is_none_or(|owner| owner == topic));
             names.find(|name| self.used.insert(name.clone())).expect("the range is unbounded")
         })
     }
-}
-
-/// Returns `base`, `base_2`, `base_3` and so on.
-pub(crate) fn iter_suffixed_names(base: &str) -> impl Iterator<Item = String> {
-    (1..).map(move |number| if number == 1 { base.into() } else { format!("{base}_{number}") })
 }
 
 fn convert_to_valid_name(topic: &str) -> String {

@@ -12,13 +12,13 @@ const PRIMITIVE_TYPES: &str =
     "bool byte char float32 float64 int8 int16 int32 int64 uint8 uint16 uint32 uint64 string wstring";
 
 /// A field or a constant.
-struct Member<'a> {
-    base_type: &'a str,
+pub(crate) struct Member<'a> {
+    pub base_type: &'a str,
     /// The bounds of a string or an array.
-    bounds: &'a str,
-    name: &'a str,
+    pub bounds: &'a str,
+    pub name: &'a str,
     /// A default value, or `=` and a constant's value.
-    value: &'a str,
+    pub value: &'a str,
 }
 
 /// The members of each type of one definition, by `PACKAGE/NAME`.
@@ -57,11 +57,7 @@ impl TypeRegistry {
     /// Fails unless each file of `schema` defines the structure that it is named after, and no type has other fields.
     fn register_idl(&mut self, schema: &SchemaDefinition) -> Option<()> {
         let mut files = HashMap::new();
-        for file in str::from_utf8(&schema.data).ok()?.split(SEPARATOR).filter(|file| !file.trim().is_empty()) {
-            let (name, text) = file.strip_prefix("\nIDL: ")?.split_once('\n')?;
-            let name = shorten_name(name)?;
-            let body = find_structure(text, name.rsplit('/').next()?)?;
-            let layout = String::from_iter(list_fields(&body)?.iter().map(|(kind, name)| format!("{kind} {name}\n")));
+        for (name, layout) in list_idl_layouts(str::from_utf8(&schema.data).ok()?)? {
             if self.layouts.get(&name).is_some_and(|known| known != layout.as_bytes()) {
                 return None;
             }
@@ -97,12 +93,28 @@ impl TypeRegistry {
                 layout += &format!("{base_type}{bounds} {name}\n");
             }
         }
-        let mut names = crate::ros2_profile::iter_suffixed_names(original);
-        let name =
-            names.find(|it| *self.layouts.entry(it.clone()).or_insert(layout.clone().into()) == layout.as_bytes())?;
+        let mut names = iter_suffixed_names(original);
+        let name = names
+            .find(|name| *self.layouts.entry(name.clone()).or_insert(layout.clone().into()) == layout.as_bytes())?;
         renamed.insert(original.into(), (name.clone(), text));
         Some(name)
     }
+}
+
+/// Returns the type that each file of a `ros2idl` definition is named after, and its fields in the form of `ros2msg`.
+fn list_idl_layouts(definition: &str) -> Option<Vec<(String, String)>> {
+    let convert_file = |file: &str| {
+        let (name, text) = file.strip_prefix("\nIDL: ")?.split_once('\n')?;
+        let name = shorten_name(name)?;
+        let body = find_structure(text, name.rsplit('/').next()?)?;
+        Some((name, list_fields(&body)?.iter().map(|(kind, name)| format!("{kind} {name}\n")).collect()))
+    };
+    definition.split(SEPARATOR).filter(|file| !file.trim().is_empty()).map(convert_file).collect()
+}
+
+/// Returns a `ros2idl` definition as the sections of a `ros2msg` one.
+pub(crate) fn convert_idl(definition: &str) -> Option<String> {
+    Some(list_idl_layouts(definition)?.iter().map(|(name, layout)| format!("MSG: {name}\n{layout}")).collect())
 }
 
 fn is_identifier(text: &str) -> bool {
@@ -114,12 +126,12 @@ fn is_identifier_character(character: char) -> bool {
 }
 
 /// Returns a valid type name that has a package, without its `/msg`.
-fn shorten_name(name: &str) -> Option<String> {
+pub(crate) fn shorten_name(name: &str) -> Option<String> {
     (name.contains('/') && name.split('/').all(is_identifier)).then(|| name.replacen("/msg/", "/", 1))
 }
 
 /// Returns `None` unless `text` is a valid `ros2msg` definition.
-fn parse_sections<'a>(root: &str, text: &'a str) -> Option<Sections<'a>> {
+pub(crate) fn parse_sections<'a>(root: &str, text: &'a str) -> Option<Sections<'a>> {
     let (mut sections, mut section, mut names) =
         (Sections::from([(root.into(), Vec::new())]), root.to_owned(), HashSet::new());
     for line in
@@ -133,10 +145,12 @@ fn parse_sections<'a>(root: &str, text: &'a str) -> Option<Sections<'a>> {
         let (member_type, rest) =
             line.split_once(char::is_whitespace).map(|(first, rest)| (first, rest.trim_start()))?;
         let (base_type, bounds) = member_type.split_at(member_type.find(['[', '<']).unwrap_or(member_type.len()));
-        let (name, value) = rest.split_at(rest.find(|it| !is_identifier_character(it)).unwrap_or(rest.len()));
-        let has_valid_bounds =
-            ["", "[]", "[<=]", "<=", "<=[]", "<=[<=]"].contains(&&*bounds.replace(|it: char| it.is_ascii_digit(), ""));
-        let has_valid_value = value.is_empty() || value.starts_with(|it: char| it.is_whitespace() || "=#".contains(it));
+        let (name, value) =
+            rest.split_at(rest.find(|character| !is_identifier_character(character)).unwrap_or(rest.len()));
+        let has_valid_bounds = ["", "[]", "[<=]", "<=", "<=[]", "<=[<=]"]
+            .contains(&&*bounds.replace(|character: char| character.is_ascii_digit(), ""));
+        let has_valid_value = value.is_empty()
+            || value.starts_with(|character: char| character.is_whitespace() || "=#".contains(character));
         if !(has_valid_bounds && has_valid_value && is_identifier(name) && names.insert(name)) {
             return None;
         }
@@ -145,13 +159,20 @@ fn parse_sections<'a>(root: &str, text: &'a str) -> Option<Sections<'a>> {
     Some(sections)
 }
 
+/// Returns `base`, `base_2`, `base_3` and so on.
+pub(crate) fn iter_suffixed_names(base: &str) -> impl Iterator<Item = String> {
+    (1..).map(move |number| if number == 1 { base.into() } else { format!("{base}_{number}") })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn register_text(registry: &mut TypeRegistry, text: &str) -> Option<(String, String)> {
         let schema = SchemaDefinition { name: "a/msg/B".into(), encoding: "ros2msg".into(), data: text.into() };
-        registry.register_schema(schema).map(|it| (it.name, String::from_utf8(it.data.to_vec()).unwrap()))
+        registry
+            .register_schema(schema)
+            .map(|registered| (registered.name, String::from_utf8(registered.data.to_vec()).unwrap()))
     }
 
     #[test]

@@ -32,19 +32,6 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
     let events: Vec<_> = positions.clone().map(|position| answer.get_event(position)).collect();
     let events = &events[..];
     let [subjects, payloads] = build_subjects_and_payloads(answer, events)?;
-    let build_flags = |get: fn(&Event<'_>) -> bool| -> ArrayRef {
-        Arc::new(BooleanArray::from(events.iter().map(get).collect::<Vec<_>>()))
-    };
-    let build_times = |get: fn(&Event<'_>) -> i64| -> ArrayRef {
-        // pandas and NumPy read `i64::MIN` as a missing value.
-        Arc::new(
-            TimestampNanosecondArray::from_iter_values(events.iter().map(|event| get(event).max(i64::MIN + 1)))
-                .with_timezone("UTC"),
-        )
-    };
-    let build_pose_part = |get: fn((f64, f64, f64)) -> f64| -> ArrayRef {
-        Arc::new(events.iter().map(|event| Some(get(event.pose()?.to_metres()))).collect::<Float64Array>())
-    };
     let columns: [(&str, ArrayRef, bool); 27] = [
         ("position", build_integers(positions.map(|position| position as u64)), false),
         ("robot", build_texts(events.iter().map(|event| Some(event.robot()))), false),
@@ -54,22 +41,22 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
         ("hash", build_hashes(events.iter().map(|event| event.hash().0)), false),
         ("type", build_texts(events.iter().map(|event| Some(event.event_type()))), false),
         ("zone", build_texts(events.iter().map(Event::zone)), true),
-        ("earliest", build_times(|event| event.interval().earliest), false),
-        ("latest", build_times(|event| event.interval().latest), false),
+        ("earliest", build_times(events, |event| event.interval().earliest), false),
+        ("latest", build_times(events, |event| event.interval().latest), false),
         ("time_basis", build_texts(events.iter().map(|event| Some(event.time_basis().as_str()))), false),
-        ("wall_time", build_times(|event| event.wall_time()), false),
-        ("saved", build_flags(|event| event.is_saved()), false),
-        ("context", build_flags(|event| event.is_context()), false),
-        ("unsealed", build_flags(|event| event.is_unsealed()), false),
-        ("after_revocation", build_flags(|event| event.is_after_revocation()), false),
-        ("urgent", build_flags(|event| event.is_urgent()), false),
-        ("retained", build_flags(|event| event.is_retained()), false),
-        ("observed", build_flags(|event| event.header().flags.observed), false),
-        ("redacted", build_flags(|event| event.is_redacted()), false),
+        ("wall_time", build_times(events, |event| event.wall_time()), false),
+        ("saved", build_flags(events, |event| event.is_saved()), false),
+        ("context", build_flags(events, |event| event.is_context()), false),
+        ("unsealed", build_flags(events, |event| event.is_unsealed()), false),
+        ("after_revocation", build_flags(events, |event| event.is_after_revocation()), false),
+        ("urgent", build_flags(events, |event| event.is_urgent()), false),
+        ("retained", build_flags(events, |event| event.is_retained()), false),
+        ("observed", build_flags(events, |event| event.header().flags.observed), false),
+        ("redacted", build_flags(events, |event| event.is_redacted()), false),
         ("source", build_texts(events.iter().map(Event::source)), true),
-        ("x", build_pose_part(|(x, _, _)| x), true),
-        ("y", build_pose_part(|(_, y, _)| y), true),
-        ("heading", build_pose_part(|(_, _, heading)| heading), true),
+        ("x", build_pose_part(events, |(x, _, _)| x), true),
+        ("y", build_pose_part(events, |(_, y, _)| y), true),
+        ("heading", build_pose_part(events, |(_, _, heading)| heading), true),
         ("subjects", subjects, false),
         ("citations", build_citations(events), false),
         ("payload", payloads, true),
@@ -79,7 +66,9 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
 }
 
 fn build_delay_columns(events: &[Event<'_>]) -> [(&'static str, ArrayRef, bool); 2] {
-    let delays = Vec::from_iter(events.iter().flat_map(|event| event.citations().map(|it| event.compute_delay(&it))));
+    let delays = Vec::from_iter(
+        events.iter().flat_map(|event| event.citations().map(|citation| event.compute_delay(&citation))),
+    );
     let offsets = OffsetBuffer::from_lengths(events.iter().map(|event| event.citations().len()));
     DELAY_COLUMNS.map(|(name, get_bound)| {
         let bounds: ArrayRef = Arc::new(Int64Array::from_iter(delays.iter().map(|delay| delay.and_then(get_bound))));
@@ -88,15 +77,30 @@ fn build_delay_columns(events: &[Event<'_>]) -> [(&'static str, ArrayRef, bool);
     })
 }
 
-fn build_texts<'a>(texts: impl Iterator<Item = Option<&'a str>>) -> ArrayRef {
+pub(crate) fn build_flags<'a>(events: &[Event<'a>], get_flag: fn(&Event<'a>) -> bool) -> ArrayRef {
+    Arc::new(BooleanArray::from(Vec::from_iter(events.iter().map(get_flag))))
+}
+
+pub(crate) fn build_times<'a>(events: &[Event<'a>], get_time: fn(&Event<'a>) -> i64) -> ArrayRef {
+    // pandas and NumPy read `i64::MIN` as a missing value.
+    let times = events.iter().map(|event| get_time(event).max(i64::MIN + 1));
+    Arc::new(TimestampNanosecondArray::from_iter_values(times).with_timezone("UTC"))
+}
+
+/// `get_part` selects one of x, y and the heading.
+pub(crate) fn build_pose_part(events: &[Event<'_>], get_part: fn((f64, f64, f64)) -> f64) -> ArrayRef {
+    Arc::new(Float64Array::from_iter(events.iter().map(|event| Some(get_part(event.pose()?.to_metres())))))
+}
+
+pub(crate) fn build_texts<'a>(texts: impl Iterator<Item = Option<&'a str>>) -> ArrayRef {
     Arc::new(texts.collect::<StringArray>())
 }
 
-fn build_integers(values: impl Iterator<Item = u64>) -> ArrayRef {
+pub(crate) fn build_integers(values: impl Iterator<Item = u64>) -> ArrayRef {
     Arc::new(UInt64Array::from_iter_values(values))
 }
 
-fn build_hashes(hashes: impl ExactSizeIterator<Item = [u8; 32]>) -> ArrayRef {
+pub(crate) fn build_hashes(hashes: impl ExactSizeIterator<Item = [u8; 32]>) -> ArrayRef {
     const HEX_LENGTH: usize = 64;
     let offsets = OffsetBuffer::from_lengths(std::iter::repeat_n(HEX_LENGTH, hashes.len()));
     let mut text = Vec::with_capacity(hashes.len() * HEX_LENGTH);

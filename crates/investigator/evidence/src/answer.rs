@@ -3,17 +3,17 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use cbb_causality::{Dependency, Track, sort_causally};
+use cbb_causality::{Dependency, Track};
 use cbb_spill::SpillVec;
 
 use crate::citation::TrackTable;
-use crate::listing::{Listing, Listings};
-use crate::payload::TrackPayloads;
-use crate::streamed_citation::list_streamed_entries;
+use crate::listing::{Listing, Listings, list_streamed_entries};
+use crate::sources::get_origin_time;
+use crate::track_payloads::TrackPayloads;
 use crate::warnings::{describe_unconfirmed_order, list_answer_warnings};
 use crate::{
-    AnswerSummary, BundleVersion, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader,
-    Executor, PayloadReader, Relation, Selection,
+    AnswerSummary, BundleVersion, DecodeOptions, DecodedRobot, EventId, Evidence, EvidenceError, EvidenceHeader,
+    Executor, Relation, Selection,
 };
 
 /// The causally ordered events of a selection, with everything that was loaded to order them.
@@ -27,9 +27,9 @@ pub struct Answer {
     /// The edges between all loaded entries. One element per track.
     dependencies: OnceLock<Vec<SpillVec<Dependency>>>,
     /// Every loaded entry, in causal order.
-    loaded: OnceLock<SpillVec<EventId>>,
+    pub(crate) loaded: OnceLock<SpillVec<EventId>>,
     /// The listed entries, in causal order.
-    listed: SpillVec<EventId>,
+    pub(crate) listed: SpillVec<EventId>,
     pub(crate) summary: AnswerSummary,
     /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
@@ -111,7 +111,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
 
 impl Answer {
     /// Returns the graph of all loaded entries.
-    fn list_tracks(&self) -> Vec<Track<'_>> {
+    pub(crate) fn list_tracks(&self) -> Vec<Track<'_>> {
         let branches = self.robots.iter().flat_map(|robot| &robot.branches);
         let dependencies = self.dependencies.get_or_init(|| {
             let tracks = (0..).zip(branches.clone().map(|branch| 0..branch.entries.len() as u32));
@@ -148,16 +148,6 @@ impl Answer {
         self.listed.is_empty()
     }
 
-    /// Returns the listed event at `position`, which must be below [`Answer::len`].
-    pub fn get_event(&self, position: usize) -> Event<'_> {
-        self.get_event_by_id(self.listed[position])
-    }
-
-    /// Returns the listed events in causal order.
-    pub fn events(&self) -> impl DoubleEndedIterator<Item = Event<'_>> + ExactSizeIterator {
-        self.listed.iter().map(|&id| self.get_event_by_id(id))
-    }
-
     /// Returns the ids of [`Answer::events`].
     pub fn get_event_ids(&self) -> &[EventId] {
         &self.listed
@@ -180,50 +170,12 @@ impl Answer {
         parts
     }
 
-    /// Returns every loaded entry in causal order, also system entries and filtered ones.
-    pub fn loaded_events(&self) -> impl DoubleEndedIterator<Item = Event<'_>> + ExactSizeIterator {
-        let ids = self.loaded.get_or_init(|| sort_causally(&self.list_tracks()).nodes);
-        ids.iter().map(|&id| self.get_event_by_id(id))
-    }
-
-    /// Returns the listed events chain by chain, which reads memory in order.
-    pub fn iter_by_chain(&self) -> impl Iterator<Item = Event<'_>> {
-        let ids = (0..self.robots.len()).flat_map(|robot_index| self.list_entry_ids(robot_index));
-        ids.filter(|&id| self.listings.get(id) != Listing::Omitted).map(|id| self.get_event_by_id(id))
-    }
-
-    /// Returns a loaded entry. `id` must come from this answer.
-    #[inline]
-    pub fn get_event_by_id(&self, id: EventId) -> Event<'_> {
-        Event::new(self, id)
-    }
-
-    /// Returns the loaded entries of `robot` at `sequence`: several after a fork or a chain restart.
-    pub fn find_events(&self, robot: &str, sequence: u64) -> Vec<Event<'_>> {
-        let Ok(robot_index) = self.robots.binary_search_by(|decoded| decoded.record.name.as_str().cmp(robot)) else {
-            return Vec::new();
-        };
-        let branches = self.robots[robot_index].branches.iter().enumerate();
-        let ids = branches.filter_map(|(branch_index, branch)| {
-            Some(EventId {
-                track: self.table.get_track(robot_index, branch_index),
-                index: branch.search(sequence)? as u32,
-            })
-        });
-        ids.map(|id| self.get_event_by_id(id)).collect()
-    }
-
     /// Returns how `first` relates to `second`, along the loaded edges.
     pub fn relate(&self, first: EventId, second: EventId) -> Relation {
         cbb_causality::relate(&self.list_tracks(), first, second, |id| {
             let (robot, branch) = self.table.get_branch(&self.robots, id.track);
-            robot.get_origin_time(branch, id.index as usize)
+            get_origin_time(robot, branch, id.index as usize)
         })
-    }
-
-    /// As [`cbb_causality::visit_ancestors`], for the loaded entries.
-    pub fn visit_ancestors<'a>(&'a self, id: EventId, mut visit: impl FnMut(Event<'a>) -> bool) {
-        cbb_causality::visit_ancestors(&self.list_tracks(), id, |id| visit(self.get_event_by_id(id)));
     }
 
     /// Notes that the targets of the citations of `ids` were looked up, so that a missing one is
@@ -239,11 +191,6 @@ impl Answer {
     /// Lists `ids` as context whose targets were not looked up.
     pub fn mark_as_outer_context(&mut self, ids: &[EventId]) {
         ids.iter().for_each(|&id| self.listings.set(id, Listing::OuterContext));
-    }
-
-    /// Returns a reader of payloads. Use one per thread.
-    pub fn payload_reader(&self) -> PayloadReader<'_> {
-        PayloadReader::new(self)
     }
 
     /// Returns the coverage, the findings and the counts.

@@ -1,8 +1,9 @@
 //! Links the segments of a robot into branches, dropping duplicates and keeping conflicts.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use cbb_causality::{ChainEntry, EntryKind, EntryTime, EventDelay, LateEvents, Timeline};
+use cbb_causality::{ChainEntry, EntryKind, EntryTime, EventDelay, LateEvents, Timeline, Window};
 use cbb_format::system::{self, SystemEvent};
 use cbb_format::{ChainId, EntryDelay, Hash, Header, LossOrigin, SequenceRange, SequenceSet, StreamClass};
 use cbb_spill::SpillVec;
@@ -88,6 +89,19 @@ impl Branch {
         self.timeline.times[index].add_delay(EventDelay { is_bounded: true, ..self.get_event_delay(index) })
     }
 
+    /// Returns the earliest time to which a stated delay carries an event that overlaps `window`.
+    /// The delay counts from an entry's `latest` if it has no lower bound, or an undated boot would reach every window.
+    pub fn find_first_delayed_time(&self, window: Window) -> Option<i64> {
+        let delayed_indexes = (0..self.entries.len()).filter(|&index| self.get_event_delay(index).stated_ns > 0);
+        let starts =
+            delayed_indexes.filter(|&index| self.get_event_time(index).interval.overlaps(window)).map(|index| {
+                let interval = self.timeline.times[index].interval;
+                let entry_time = if interval.earliest == i64::MIN { interval.latest } else { interval.earliest };
+                entry_time.saturating_sub(self.get_event_delay(index).stated_ns)
+            });
+        starts.min()
+    }
+
     /// Like [`Self::get_event_time`], without a bound from across a break, and without a lower bound if the event can be
     /// earlier than stated.
     #[inline]
@@ -115,6 +129,35 @@ impl Branch {
             let hole = SequenceRange::new(self.entries[index - 1].sequence + 1, sequence - 1);
             self.entries[index].is_linked |= hole.first <= hole.last && skipped.covers(hole);
         }
+    }
+
+    /// Returns the indexes of the entries among `sequences`.
+    pub fn find_indexes(&self, sequences: SequenceRange) -> Range<usize> {
+        self.entries.partition_point(|entry| entry.sequence < sequences.first)
+            ..self.entries.partition_point(|entry| entry.sequence <= sequences.last)
+    }
+
+    /// Returns the maximal ranges of consecutive decoded entries.
+    pub fn iter_decoded_runs(&self) -> impl Iterator<Item = SequenceRange> {
+        let ends = self.run_starts.iter().skip(1).map(|&(_, index)| index).chain([self.entries.len()]);
+        self.run_starts
+            .iter()
+            .zip(ends)
+            .map(|(&(first, _), end)| SequenceRange::new(first, self.entries[end - 1].sequence))
+    }
+
+    /// Returns the index of the first entry, and of each entry that follows neither a decoded nor a summarized one.
+    pub fn iter_hole_ends(&self) -> impl Iterator<Item = usize> {
+        self.run_starts.iter().map(|&(_, index)| index).filter(|&index| index == 0 || !self.entries[index].is_linked)
+    }
+
+    /// Returns the maximal ranges of consecutive entries that are decoded or summarized.
+    pub fn list_linked_runs(&self) -> Vec<SequenceRange> {
+        let starts = Vec::from_iter(self.iter_hole_ends().chain([self.entries.len()]));
+        let get_range = |&[start, end]: &[usize; 2]| {
+            SequenceRange::new(self.entries[start].sequence, self.entries[end - 1].sequence)
+        };
+        starts.array_windows().map(get_range).collect()
     }
 
     fn get_last_sequence(&self) -> u64 {
@@ -160,7 +203,7 @@ pub(crate) fn find_entry(
 pub(crate) fn link_segments(segments: &[LoadedSegment], version: BundleVersion) -> Option<Vec<Branch>> {
     let branches = link_parts(segments, version, &BTreeSet::new())?;
     // A segment that crosses a fork would make its branch the trunk, and routes have different segments.
-    let forks = branches.iter().filter(|it| it.class == StreamClass::Sealed && it.parent.is_some());
+    let forks = branches.iter().filter(|branch| branch.class == StreamClass::Sealed && branch.parent.is_some());
     let forks = BTreeSet::from_iter(forks.map(|branch| (branch.chain, branch.entries[0].sequence)));
     if forks.is_empty() || version < BundleVersion::V3 { Some(branches) } else { link_parts(segments, version, &forks) }
 }
@@ -328,7 +371,9 @@ impl Linker<'_> {
             }
             let markers =
                 [(system::RECOVERY, EntryKind::Recovery), (system::UNCONFIRMED_ZONE, EntryKind::UnconfirmedZone)];
-            for (name, kind) in markers.into_iter().filter(|(name, _)| decoded.list_types().any(|it| it == *name)) {
+            for (name, kind) in
+                markers.into_iter().filter(|(name, _)| decoded.list_types().any(|other_type| other_type == *name))
+            {
                 let rows = (0..decoded.get_entry_count()).filter(|&row| decoded.get_entry(row).event_type() == name);
                 kinds.extend(rows.map(|row| (row, kind)));
             }

@@ -5,59 +5,16 @@ use cbb_causality::{
     TimeBasis, Window, find_missing_spans, find_presence_range,
 };
 use cbb_format::system::is_system_type;
-use cbb_format::{ChainId, EntryDelay, Seal, SourceDescription, StreamClass};
+use cbb_format::{ChainId, Seal, StreamClass};
 
 use crate::chain::{Branch, find_entry};
 use crate::fork_expiry::list_expired_spans;
 use crate::location::Locator;
 use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals, read_silence};
-use crate::{
-    BundleVersion, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, FindingRecord, Incomplete, LastPose,
-};
-
-/// The outcome for a robot that the selection must account for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Coverage {
-    /// Where the robot was.
-    pub location: Location,
-    /// Empty if the robot is covered.
-    pub missing: Vec<Incomplete>,
-    /// What the two brackets of a covered robot depend on.
-    pub basis: TimeBasis,
-    /// Whether an earlier version of the bundle claims that the robot is covered, although it had no quorum.
-    pub is_withdrawn: bool,
-    /// Whether a watermark closes the window, so that only a source which contradicts it can withdraw the coverage.
-    pub is_final: bool,
-    /// The sources that the robot has listed for the window.
-    pub sources: Vec<SourceDescription>,
-    /// The losses in the window that contradict a watermark.
-    pub violations: Vec<FindingRecord>,
-}
-
-/// The verdict on a robot's location.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Location {
-    /// What its record shows about the selected area.
-    pub presence: Presence,
-    /// Whether its events are listed.
-    pub is_selected: bool,
-    /// For a selected robot: the poses in force at the start of the window.
-    pub last_poses: Vec<LastPose>,
-}
-
-impl Location {
-    /// Applies `presence`, or in a version 1 bundle the rule that its claims follow.
-    fn new(header: &EvidenceHeader, presence: Presence, select_in_version_1: impl FnOnce() -> bool) -> Self {
-        let presence = match header.version {
-            BundleVersion::V1 if select_in_version_1() => Presence::Inside,
-            BundleVersion::V1 => {
-                return Self { presence: Presence::Unknown, is_selected: false, last_poses: Vec::new() };
-            }
-            _ => presence,
-        };
-        Self { presence, is_selected: !matches!(presence, Presence::Outside(_)), last_poses: Vec::new() }
-    }
-}
+use crate::sources::{get_lost_source, list_trunk_sources, list_watermark_violations};
+use crate::succession::{find_trunk_time, get_chain_start, has_successor_before};
+use crate::verdicts::{Coverage, Location};
+use crate::{BundleVersion, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, Incomplete};
 
 /// Returns `None` if the robot was not in the site during the window, or the filter excludes it.
 pub(crate) fn assess_coverage(
@@ -100,20 +57,6 @@ pub(crate) fn assess_coverage(
     Ok(Some(assessor.coverage))
 }
 
-impl Coverage {
-    /// Whether a source of the window can still declare a loss without contradicting a watermark.
-    pub(crate) fn has_closed_input(&self) -> bool {
-        self.sources.iter().any(|source| source.guarantee == cbb_format::SourceGuarantee::Closed)
-    }
-
-    /// Returns how long after the window a boot without watermarks must go on. An event that was recorded up to the
-    /// greatest delay later can show the robot in the area, so a robot is not elsewhere before then.
-    pub fn get_delay_margin_ns(&self, version: BundleVersion) -> i64 {
-        let is_needed = version >= BundleVersion::V4 && !self.location.is_selected;
-        if is_needed { EntryDelay::MAX.to_nanoseconds() } else { 0 }
-    }
-}
-
 struct Assessor<'a> {
     robot: &'a DecodedRobot,
     header: &'a EvidenceHeader,
@@ -140,7 +83,7 @@ impl Assessor<'_> {
     /// Adds `spans`, which have the form of [`crate::RobotRecord::expired_spans`].
     fn add_attested_spans(&mut self, reason: Reason, spans: &[(ChainId, u64, i64, i64)]) {
         for &(chain, sequence, from, to) in spans {
-            let earliest = self.robot.find_trunk_time(chain, sequence).unwrap_or(from);
+            let earliest = find_trunk_time(self.robot, chain, sequence).unwrap_or(from);
             self.add_missing_span(MissingSpan::new(reason, Window { from: from.max(earliest), to }), "");
         }
     }
@@ -150,7 +93,7 @@ impl Assessor<'_> {
         let (robot, mut spans) = (self.robot, Vec::new());
         self.add_attested_spans(Reason::Expired, &robot.record.expired_spans);
         for branch in robot.branches.iter().filter(|branch| branch.class != StreamClass::Sealed) {
-            for &(_, first, last) in robot.record.expired_payloads.iter().filter(|it| it.0 == branch.chain) {
+            for &(_, first, last) in robot.record.expired_payloads.iter().filter(|payload| payload.0 == branch.chain) {
                 let start = branch.entries.partition_point(|entry| entry.sequence < first);
                 let end = branch.entries.partition_point(|entry| entry.sequence <= last);
                 if start < end {
@@ -222,21 +165,29 @@ impl Assessor<'_> {
             }
             if let Some(trunk) = trunk.filter(|_| self.header.version >= BundleVersion::V4) {
                 let declarations = Vec::from_iter(spans.iter().filter_map(|span| span.declaring_index));
-                self.coverage.violations.extend(robot.list_watermark_violations(trunk, &declarations));
-                if !robot.has_successor_before(trunk, self.window) || !trunk.has_ended_before(self.window) {
+                self.coverage.violations.extend(list_watermark_violations(robot, trunk, &declarations));
+                if !has_successor_before(robot, trunk, self.window) || !trunk.has_ended_before(self.window) {
                     promises.extend(trunk.get_settled_times(status.delay_margin_ns).list_promises(self.window));
-                    self.coverage.sources.extend(robot.list_trunk_sources(trunk, self.window));
+                    self.coverage.sources.extend(list_trunk_sources(robot, trunk, self.window));
                 }
             }
             for mut span in spans {
-                if span.reason == Reason::BacklogPending && trunk.is_some_and(|it| self.is_revoked_hole(it, span)) {
+                if span.reason == Reason::BacklogPending && trunk.is_some_and(|trunk| self.is_revoked_hole(trunk, span))
+                {
                     span.reason = Reason::NotSealed;
                 }
-                let location = trunk.zip(span.previous_index).map(|(trunk, index)| trunk.locations[index]);
+                // The entry before a declared loss can be far before the window, and so need not be loaded.
+                let bracket = span
+                    .declaring_index
+                    .zip(trunk)
+                    .and_then(|(_, candidate)| candidate.count_entries_before(self.window).checked_sub(1));
+                let location = trunk.zip(span.previous_index.max(bracket)).map(|(trunk, index)| trunk.locations[index]);
                 let row_count = self.coverage.missing.len();
                 self.add_missing_span(span, location.map_or("", |location| robot.get_entry(location).zone()));
-                let source = trunk.zip(span.declaring_index).map(|(trunk, index)| robot.get_lost_source(trunk, index));
-                if let Some(source) = source.filter(|it| !it.is_empty() && self.header.version >= BundleVersion::V4) {
+                let source = trunk.zip(span.declaring_index).map(|(trunk, index)| get_lost_source(robot, trunk, index));
+                if let Some(source) =
+                    source.filter(|source| !source.is_empty() && self.header.version >= BundleVersion::V4)
+                {
                     self.coverage.missing[row_count..].iter_mut().for_each(|row| row.sources = [source.into()].into());
                 }
             }
@@ -329,7 +280,7 @@ impl Assessor<'_> {
         let gathered_window = self.header.gathered_selection.as_ref().map(|selection| selection.window());
         let is_attested = gathered_window.is_some_and(|window| {
             let windows = self.robot.record.list_site_windows(&self.header.selection.site, window);
-            holes.iter().any(|hole| windows.iter().any(|it| hole.from.max(it.from) <= hole.to.min(it.to)))
+            holes.iter().any(|hole| windows.iter().any(|window| hole.from.max(window.from) <= hole.to.min(window.to)))
         });
         if self.coverage.missing.is_empty() && !(is_attested && self.header.version > BundleVersion::V1) {
             self.add_missing_span(describe(default, self.window), &default.last_zone);
@@ -346,16 +297,21 @@ impl Assessor<'_> {
         let record = &self.robot.record;
         let chain = self.robot.ordered_chains.get(chain_index);
         let select_defects = |records: &[DefectRecord]| {
-            let records = records.iter().filter(|it| chain.is_some_and(|chain| chain.id == it.chain));
-            Vec::from_iter(
-                records.map(|it| Defect { reason: it.reason, sequences: it.first_sequence..=it.last_sequence }),
-            )
+            let records = records.iter().filter(|record| chain.is_some_and(|chain| chain.id == record.chain));
+            Vec::from_iter(records.map(|record| Defect {
+                reason: record.reason,
+                sequences: record.first_sequence..=record.last_sequence,
+            }))
         };
         let mut defects = select_defects(&record.list_current_defects());
         let loaded_fork = chain.and_then(|chain| self.robot.find_fork(chain.id));
         defects.extend(loaded_fork.map(|sequence| Defect { reason: Reason::Fork, sequences: sequence..=sequence }));
         let expired_payloads = if self.header.version < BundleVersion::V3 {
-            defects.iter().filter(|it| it.reason == Reason::Expired).map(|it| it.sequences.clone()).collect()
+            defects
+                .iter()
+                .filter(|defect| defect.reason == Reason::Expired)
+                .map(|defect| defect.sequences.clone())
+                .collect()
         } else {
             let ranges = record.expired_payloads.iter().filter(|(id, ..)| chain.is_some_and(|chain| chain.id == *id));
             ranges.map(|&(_, first, last)| first..=last).collect()
@@ -368,7 +324,8 @@ impl Assessor<'_> {
                 &record.hole_causes
             }),
             started_at: chain.filter(|_| chain_index > 0).map_or(i64::MIN, |chain| chain.registered_at),
-            earliest_event_time: chain.map_or(i64::MIN, |chain| self.robot.get_chain_start(self.header, chain.id).time),
+            earliest_event_time: chain
+                .map_or(i64::MIN, |chain| get_chain_start(self.robot, self.header, chain.id).time),
             loss_policy: (self.header.version >= BundleVersion::V3).then(|| record.get_clock_policy(self.header)),
             delay_margin_ns: self.coverage.get_delay_margin_ns(self.header.version),
             superseded_at: self.robot.ordered_chains.get(chain_index + 1).map(|next| next.registered_at),

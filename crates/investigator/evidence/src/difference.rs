@@ -79,7 +79,9 @@ impl Difference {
             }
         }
         for event in second.events() {
-            if find_counterpart(event, second, first).is_none_or(|it| it.hash() == event.hash() && !it.is_listed()) {
+            if find_counterpart(event, second, first)
+                .is_none_or(|counterpart| counterpart.hash() == event.hash() && !counterpart.is_listed())
+            {
                 events.push(describe_absence("added", event, first, export_times[0]));
             }
         }
@@ -97,7 +99,8 @@ impl Difference {
 
     /// Returns whether nothing differs.
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && [&self.selection, &self.coverage, &self.findings].iter().all(|it| it.is_empty())
+        self.events.is_empty()
+            && [&self.selection, &self.coverage, &self.findings].iter().all(|changes| changes.is_empty())
     }
 }
 
@@ -109,7 +112,7 @@ fn find_counterpart<'a>(event: Event<'_>, own: &Answer, other: &'a Answer) -> Op
     let same = candidates.iter().filter(|candidate| candidate.hash() == event.hash());
     same.max_by_key(|candidate| candidate.is_listed()).copied().or_else(|| {
         let own_events = own.find_events(event.robot(), event.sequence());
-        let is_rival = |it: &Event<'_>| is_sealed(*it) && own_events.iter().all(|own| own.hash() != it.hash());
+        let is_rival = |event: &Event<'_>| is_sealed(*event) && own_events.iter().all(|own| own.hash() != event.hash());
         candidates.iter().copied().find(is_rival).filter(|_| is_sealed(event))
     })
 }
@@ -172,10 +175,16 @@ fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer, expo
         let mut spans = summary.incomplete.iter().filter(|span| span.robot == event.robot());
         spans.any(|span| span.from <= interval.latest && interval.earliest <= span.to)
     };
+    let is_suspended = || {
+        let mut spans = summary.suspensions.iter().filter(|span| span.robot == event.robot());
+        spans.any(|span| span.from <= interval.latest && interval.earliest <= span.to)
+    };
     // An answer that leaves out a robot altogether, or calls it elsewhere, also makes a claim.
     let is_in_area = selection.near.is_none()
         && (selection.zones.is_empty() || selection.zones.iter().any(|zone| Some(zone.as_str()) == event.zone()));
-    let was_in_service = |it: &Placement| it.from <= interval.earliest && it.to.is_none_or(|to| interval.latest < to);
+    let was_in_service = |placement: &Placement| {
+        placement.from <= interval.earliest && placement.to.is_none_or(|to| interval.latest < to)
+    };
     let placements = &event.robot_record().placements;
     let must_be_selected = is_in_area
         && summary.is_registry_confirmed
@@ -183,11 +192,15 @@ fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer, expo
         && !has_robot(&summary.unlocated);
     // If `other` holds the entry, its own time bounds have put it outside the window.
     let is_selected = (has_robot(&summary.selected) || must_be_selected)
-        && other.find_events(event.robot(), event.sequence()).iter().all(|it| it.hash() != event.hash())
+        && other
+            .find_events(event.robot(), event.sequence())
+            .iter()
+            .all(|other_event| other_event.hash() != event.hash())
         && (selection.from <= interval.earliest && interval.latest <= selection.to)
         && event.robot_record().iter_sites(interval).all(|site| site == selection.site);
     let reason = match () {
         () if selection.accepts_type(event.event_type()) && is_missing() => "incomplete",
+        () if selection.accepts_type(event.event_type()) && is_suspended() => "suspended",
         () if !selection.accepts_type(event.event_type()) || !is_selected => {
             if event.is_context() {
                 "context"
@@ -197,7 +210,9 @@ fn describe_absence(change: &'static str, event: Event<'_>, other: &Answer, expo
         }
         () if !placements.iter().any(was_in_service) => "out_of_service",
         // The robot came to the site after `other` had read the registry.
-        () if placements.iter().any(|it| was_in_service(it) && it.from >= exported_at) => "after_export",
+        () if placements.iter().any(|placement| was_in_service(placement) && placement.from >= exported_at) => {
+            "after_export"
+        }
         () if !is_sealed(event) => "unsealed",
         () if event.is_forked() => "fork",
         () => "unexplained",
@@ -241,7 +256,8 @@ fn describe_selection(answer: &Answer) -> BTreeMap<String, Value> {
 
 /// Returns each robot's `status`, `location` and missing `spans`.
 fn describe_coverage(summary: &AnswerSummary) -> BTreeMap<String, Value> {
-    let mut spans = BTreeMap::from_iter(summary.covered.iter().map(|robot| (robot, Vec::new())));
+    let mut spans =
+        BTreeMap::from_iter(summary.covered.iter().chain(&summary.suspended).map(|robot| (robot, Vec::new())));
     for span in &summary.incomplete {
         let [from, to] = [span.from, span.to].map(format_time);
         spans.entry(&span.robot).or_default().push(json!({"reason": span.reason, "from": from, "to": to}));
@@ -250,7 +266,9 @@ fn describe_coverage(summary: &AnswerSummary) -> BTreeMap<String, Value> {
         let lists =
             [("unlocated", &summary.unlocated), ("selected", &summary.selected), ("elsewhere", &summary.elsewhere)];
         let location = lists.iter().find(|(_, names)| names.binary_search(robot).is_ok()).map(|(name, _)| name);
-        let status = if spans.is_empty() { "covered" } else { "incomplete" };
+        let statuses = [("covered", &summary.covered), ("suspended", &summary.suspended)];
+        let status = statuses.iter().find(|(_, names)| names.binary_search(robot).is_ok());
+        let status = status.map_or("incomplete", |(name, _)| name);
         (robot.clone(), json!({"status": status, "location": location, "spans": spans}))
     };
     spans.into_iter().map(describe).collect()

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cbb_format::system::SystemEvent;
-use cbb_format::{ChainId, ChainRange, DecodedSegment, Hash, Header, SequenceRange, Token};
+use cbb_format::{ChainId, ChainRange, DecodedSegment, Hash, Header, Payload, SequenceRange, Token};
 use cbb_spill::{SpillString, SpillVec};
 
 /// A range of one of the table's vectors.
@@ -22,7 +22,7 @@ struct Row {
     name_indexes: [u32; 3],
     subjects: Span,
     citations: Span,
-    /// In the payload section of the segment.
+    /// In the payload section of the segment. For a deferred digest, an empty span at its index in `deferred_digests`.
     payload: Span,
     is_redacted: bool,
 }
@@ -33,6 +33,7 @@ struct EntryTable {
     rows: SpillVec<Row>,
     hashes: SpillVec<Hash>,
     citations: SpillVec<Token>,
+    deferred_digests: SpillVec<Hash>,
     /// Indexes in `names`.
     subjects: SpillVec<u32>,
     /// Ranges of `text`.
@@ -84,8 +85,13 @@ impl<'a> TableBuilder<'a> {
             }
             let citations_start = self.table.citations.len() as u32;
             entry.citations.iter().for_each(|citation| self.table.citations.push(citation.token));
-            let payload = payload_end..payload_end + entry.payload.get_bytes().map_or(0, <[u8]>::len) as u32;
+            let mut payload = payload_end..payload_end + entry.payload.get_bytes().map_or(0, <[u8]>::len) as u32;
             payload_end = payload.end;
+            if let (true, Payload::Redacted { digest }) = (entry.header.flags.deferred, entry.payload) {
+                let index = self.table.deferred_digests.len() as u32;
+                self.table.deferred_digests.push(digest);
+                payload = index..index;
+            }
             self.table.rows.push(Row {
                 header: entry.header,
                 name_indexes,
@@ -175,6 +181,11 @@ impl SegmentEntries {
         &self.table.system_events[widen(&self.system_events)]
     }
 
+    /// Whether this segment, or one that was decoded with it, has a deferred entry.
+    pub fn may_have_deferred_entry(&self) -> bool {
+        !self.table.deferred_digests.is_empty()
+    }
+
     /// Returns the type of each entry.
     pub fn list_types(&self) -> impl Iterator<Item = &str> {
         self.iter_entries().map(LoadedEntry::event_type)
@@ -223,6 +234,13 @@ impl<'a> LoadedEntry<'a> {
     #[inline]
     pub fn get_payload_range(self) -> Option<Range<usize>> {
         (!self.row.is_redacted).then(|| widen(&self.row.payload))
+    }
+
+    /// Returns the digest of the payload, if it is deferred and the segment lacks it.
+    #[inline]
+    pub fn get_deferred_digest(self) -> Option<&'a Hash> {
+        let is_deferred = self.row.is_redacted && self.row.header.flags.deferred;
+        is_deferred.then(|| &self.table.deferred_digests[self.row.payload.start as usize])
     }
 
     /// Returns about how many bytes the entry has uncompressed, whatever segment it is in.

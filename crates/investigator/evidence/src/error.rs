@@ -81,6 +81,9 @@ pub enum VerifyError {
     /// A listed event has no payload, and the manifest declares no redaction for it.
     #[error("payload of {robot}:{sequence} is missing, and the manifest does not declare its redaction")]
     UndeclaredRedaction { robot: String, sequence: u64 },
+    /// A deferred payload was changed, or is not that of an entry of the bundle.
+    #[error("no entry has the deferred payload with digest {digest}: the bundle was altered")]
+    UnsignedPayload { digest: cbb_format::Hash },
     /// A checkpoint or an inclusion proof is invalid.
     #[error(transparent)]
     LogProof(#[from] cbb_merkle::ProofError),

@@ -5,6 +5,7 @@ use cbb_format::{ChainId, Hash, Header, Pose, StreamClass, Token};
 use crate::chain::Branch;
 use crate::entry_table::LoadedEntry;
 use crate::listing::Listing;
+use crate::location::get_vehicle;
 use crate::segment::LoadedSegment;
 use crate::{Answer, CitationStatus, DecodedRobot, Delay, EventCitation, EventId, Interval, TimeBasis};
 
@@ -13,7 +14,7 @@ use crate::{Answer, CitationStatus, DecodedRobot, Delay, EventCitation, EventId,
 pub struct Event<'a> {
     answer: &'a Answer,
     id: EventId,
-    robot: &'a DecodedRobot,
+    pub(crate) robot: &'a DecodedRobot,
     branch: &'a Branch,
     pub(crate) segment: &'a LoadedSegment,
     pub(crate) row: usize,
@@ -45,6 +46,11 @@ impl<'a> Event<'a> {
         self.segment.decoded.get_entry(self.row)
     }
 
+    #[inline]
+    pub(crate) fn get_answer(&self) -> &'a Answer {
+        self.answer
+    }
+
     pub(crate) fn get_segment_index(&self) -> u32 {
         self.branch.locations[self.id.index as usize].segment
     }
@@ -57,7 +63,14 @@ impl<'a> Event<'a> {
     /// About how many bytes the entry has uncompressed, for sizing buffers and dividing files.
     #[inline]
     pub fn estimate_length(&self) -> usize {
-        self.get_entry().estimate_length()
+        self.get_entry().estimate_length() + self.find_deferred_payload().map_or(0, |payload| payload.get_bytes().len())
+    }
+
+    /// The length of the payload that a [`crate::PayloadReader`] returns, or 0 if it returns none.
+    pub fn payload_length(&self) -> usize {
+        let length = self.get_entry().get_payload_range().map(|range| range.len());
+        let length = length.or_else(|| Some(self.find_deferred_payload()?.get_bytes().len()));
+        length.filter(|_| !self.is_withheld()).unwrap_or(0)
     }
 
     /// The robot's name.
@@ -177,8 +190,8 @@ impl<'a> Event<'a> {
         self.segment.is_saved
     }
 
-    /// Whether no seal covers the entry. It is then authentic only if a sealed entry cites it or
-    /// one of its successors.
+    /// Whether no seal covers the entry. An unsealed entry is authentic only if a sealed entry cites the entry or one
+    /// of its successors.
     pub fn is_unsealed(&self) -> bool {
         self.branch.class == StreamClass::Unsealed
     }
@@ -186,13 +199,17 @@ impl<'a> Event<'a> {
     /// Whether the recorder states that entries are missing between this retained entry and the window.
     pub fn is_before_hole(&self) -> bool {
         let key = (cbb_format::FindingKind::RetainedUnconfirmed, Some(self.chain()));
-        self.robot.findings.iter().any(|it| (it.kind, it.chain) == key && it.sequence > Some(self.sequence()))
+        self.robot
+            .findings
+            .iter()
+            .any(|finding| (finding.kind, finding.chain) == key && finding.sequence > Some(self.sequence()))
     }
 
     /// Whether the entry's chain has forked at or before it, so that another history conflicts with it.
     pub fn is_forked(&self) -> bool {
         let DecodedRobot { record, branches, .. } = self.robot;
-        let known = record.defects.iter().filter(|it| it.reason == crate::Reason::Fork && it.chain == self.chain());
+        let known =
+            record.defects.iter().filter(|defect| defect.reason == crate::Reason::Fork && defect.chain == self.chain());
         let loaded = (branches.len() > 1).then(|| self.robot.find_fork(self.chain())).flatten();
         known.map(|defect| defect.first_sequence).chain(loaded).any(|sequence| sequence <= self.sequence())
     }
@@ -219,9 +236,11 @@ impl<'a> Event<'a> {
         }
     }
 
-    /// Whether the evidence has only the payload's digest, or the answer withholds the payload.
+    /// Whether retention or an exporter has replaced the payload by its digest, or the answer withholds the payload.
     pub fn is_redacted(&self) -> bool {
-        self.is_withheld() || self.get_entry().get_payload_range().is_none()
+        self.is_withheld()
+            || (self.get_entry().get_payload_range().is_none()
+                && (!self.header().flags.deferred || self.is_deferred_payload_removed()))
     }
 
     /// How the entry was saved.
@@ -312,5 +331,12 @@ impl<'a> Event<'a> {
             }
             resolved
         })
+    }
+}
+
+impl<'a> Event<'a> {
+    /// Returns the vehicle of which a bridge observed the event. Without a subject, a robot observed its own software.
+    pub fn get_vehicle(&self) -> Option<&'a str> {
+        get_vehicle(self.get_entry())
     }
 }

@@ -111,11 +111,13 @@ impl Answer {
                 previous.replace(index).map_or(index == 0 && has_parent, |previous| previous + 1 == index);
             let hlc = entry.hlc.saturating_sub(1);
             if !(has_previous && branch.follows_predecessor(index as usize)) && entry.sequence > 0 {
-                // The entries that a selected robot omits are those outside the window. The same time bounds
-                // that put them there also decide what can precede them.
+                // The omitted entries of a selected robot are outside the window. The time bounds that put an entry
+                // outside the window also decide which entries can precede that entry.
                 add_source(DependencySource::Omitted { hlc, trusts_wall_clock: robot.is_selected() });
             }
-            while let Some(IndexedCitation { token, index: citing, .. }) = citations.next_if(|it| it.index <= index) {
+            while let Some(IndexedCitation { token, index: citing, .. }) =
+                citations.next_if(|citation| citation.index <= index)
+            {
                 if *citing == index {
                     add_source(match self.table.resolve(&self.robots, token).target.and_then(&find_member) {
                         Some((target, true)) => DependencySource::Citation(target),

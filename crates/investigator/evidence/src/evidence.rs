@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_causality::{Area, Hole, PresenceRecord, ZoneMap};
+use cbb_causality::{Area, ClockPolicy, Hole, PresenceRecord, ZoneMap};
 use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::{FleetId, FormatError, PublicKey, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BundleVersion, EntryReference, FindingRecord, Interval, OmittedTargets, RobotRecord, Selection, SiteRecord,
+    BundleVersion, DeferredPayloads, EntryReference, FindingRecord, Interval, OmittedTargets, RobotRecord, Selection,
+    SiteRecord,
 };
 
 /// Everything that is needed to answer one selection.
@@ -72,18 +73,27 @@ pub struct EvidenceHeader {
     /// The selected types that no stored entry of the site's robots has.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unknown_types: Vec<String>,
+    /// The robots of which the recorder may have saved deferred payloads that it could not read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreadable_payload_robots: Vec<String>,
     /// For a proof of order in place of a selection: the steps of the hash path, the earliest first.
     pub path: Vec<EntryReference>,
     /// The selection that the evidence was gathered for, if `selection` has been narrowed since.
     #[serde(skip)]
     pub gathered_selection: Option<Selection>,
+    /// The bytes that the entries with a deferred payload lack. A bundle has them in sections of their own.
+    #[serde(skip)]
+    pub deferred_payloads: DeferredPayloads,
 }
 
 impl EvidenceHeader {
     /// Returns the selection's spatial condition.
     pub fn get_area(&self) -> Area<'_> {
         // Evidence that was gathered without an area has the entries of every robot, whatever its version.
-        let is_added = self.gathered_selection.as_ref().is_some_and(|it| it.zones.is_empty() && it.near.is_none());
+        let is_added = self
+            .gathered_selection
+            .as_ref()
+            .is_some_and(|selection| selection.zones.is_empty() && selection.near.is_none());
         let is_normalized = self.version >= BundleVersion::V4 || is_added;
         Area { zones: &self.selection.zones, circle: self.selection.near, maps: &self.maps, is_normalized }
     }
@@ -168,7 +178,9 @@ impl EvidenceSegment {
 
     /// Creates a sealed and saved segment that ends at `last_sequence`, with its ascending `receipts`.
     pub(crate) fn with_receipts(bytes: Bytes, last_sequence: u64, mut receipts: Vec<Receipt>) -> Self {
-        let received_at = receipts.pop_if(|it| it.sequence == last_sequence).map_or(i64::MAX, |it| it.received_at);
+        let received_at = receipts
+            .pop_if(|receipt| receipt.sequence == last_sequence)
+            .map_or(i64::MAX, |receipt| receipt.received_at);
         let class = StreamClass::Sealed;
         Self { bytes, received_at, earlier_receipts: receipts, class, is_saved: true, attested_time: None }
     }
@@ -192,5 +204,18 @@ pub struct DecodeOptions {
 impl Default for DecodeOptions {
     fn default() -> Self {
         Self { keep_payloads: false, verify_seals: true }
+    }
+}
+
+impl RobotRecord {
+    /// Returns the assumptions about this robot's clocks under `header`.
+    pub fn get_clock_policy(&self, header: &EvidenceHeader) -> ClockPolicy {
+        let enrolled_at = self.placements.first().map_or(i64::MIN, |placement| placement.from);
+        ClockPolicy {
+            trusts_wall_clock: header.version == BundleVersion::V1,
+            carries_distant_anchors: header.version < BundleVersion::V3,
+            trusts_order_across_holes: header.version < BundleVersion::V4,
+            ..ClockPolicy::new(header.site.clock_error_bound_ns, enrolled_at)
+        }
     }
 }

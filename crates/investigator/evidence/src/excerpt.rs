@@ -31,7 +31,7 @@ impl<'a> ExcerptWriter<'a> {
         time: Interval,
         is_withheld: bool,
     ) -> Result<EvidenceSegment, FormatError> {
-        if !self.scratch_source.replace(loaded).is_some_and(|it| std::ptr::eq(it, loaded)) {
+        if !self.scratch_source.replace(loaded).is_some_and(|previous| std::ptr::eq(previous, loaded)) {
             self.scratch.decode_unverified(&loaded.segment)?;
         }
         let mut entry = self.scratch.get_entry(row);
@@ -46,77 +46,68 @@ impl<'a> ExcerptWriter<'a> {
     }
 }
 
-impl DecodedRobot {
-    /// Replaces the segments of a robot that gives only context with excerpts of the entries at
-    /// `sequences`. Any other robot stays as it is.
-    pub fn reduce_to_excerpts(&mut self, header: &EvidenceHeader, sequences: &[u64]) -> Result<(), EvidenceError> {
-        if !self.can_be_excerpted(header) {
-            return Ok(());
-        }
-        let (trunk, mut writer) = (&self.branches[0], ExcerptWriter::default());
-        let excerpts = sequences.iter().filter_map(|&sequence| trunk.search(sequence)).map(|index| {
-            let (location, time) = (trunk.locations[index], trunk.timeline.times[index].interval);
-            writer.write(&self.segments[location.segment as usize], location.row as usize, time, false)
-        });
-        let excerpts: Vec<_> = (excerpts.collect::<Result<_, _>>())
-            .map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
-        self.segments = Default::default();
-        self.add_segments(header, excerpts)
+/// Replaces the segments of a robot that gives only context with excerpts of the entries at
+/// `sequences`. Any other robot stays as it is.
+pub fn reduce_to_excerpts(
+    robot: &mut DecodedRobot,
+    header: &EvidenceHeader,
+    sequences: &[u64],
+) -> Result<(), EvidenceError> {
+    if !can_be_excerpted(robot, header) {
+        return Ok(());
     }
+    let (trunk, mut writer) = (&robot.branches[0], ExcerptWriter::default());
+    let excerpts = sequences.iter().filter_map(|&sequence| trunk.search(sequence)).map(|index| {
+        let (location, time) = (trunk.locations[index], trunk.timeline.times[index].interval);
+        writer.write(&robot.segments[location.segment as usize], location.row as usize, time, false)
+    });
+    let excerpts: Vec<_> = (excerpts.collect::<Result<_, _>>())
+        .map_err(|cause| EvidenceError::InvalidSegment { robot: robot.record.name.clone(), cause })?;
+    robot.segments = Default::default();
+    robot.add_segments(header, excerpts)
+}
 
-    fn can_be_excerpted(&self, header: &EvidenceHeader) -> bool {
-        // An excerpt has one interval, and an entry beside a break has two.
-        self.gives_only_context(header)
-            && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed && trunk.independent_times.is_empty())
-    }
+fn can_be_excerpted(robot: &DecodedRobot, header: &EvidenceHeader) -> bool {
+    // An excerpt has one interval, and an entry beside a break has two.
+    robot.gives_only_context(header)
+        && robot.stripped.is_none()
+        && matches!(&robot.branches[..], [trunk] if trunk.class == StreamClass::Sealed && trunk.independent_times.is_empty())
+}
 
-    /// Returns whether no claim of the answer depends on the robot's segments.
-    pub(crate) fn gives_only_context(&self, header: &EvidenceHeader) -> bool {
-        !self.is_accountable(header) && self.presence.iter().all(|it| it.list_boot_ends().next().is_none())
+/// Sets the timelines of a robot that has only excerpts.
+pub(crate) fn apply_attested_times(robot: &mut DecodedRobot) -> Result<(), EvidenceError> {
+    let is_excerpt = |loaded: &LoadedSegment| {
+        loaded.attested_time.is_some_and(|time| !time.is_empty()) && loaded.decoded.get_entry_count() == 1
+    };
+    if !robot.segments.iter().all(is_excerpt) {
+        return Err(reject_excerpt(
+            robot,
+            "each needs one entry and a time interval, and no segment may accompany them",
+        ));
     }
+    for branch in &mut robot.branches {
+        let intervals =
+            branch.locations.iter().filter_map(|location| robot.segments[location.segment as usize].attested_time);
+        let times =
+            intervals.map(|interval| EntryTime { interval, proven: Interval::UNBOUNDED, basis: TimeBasis::Attested });
+        branch.timeline = Timeline { times: times.collect(), anomalies: Vec::new() };
+    }
+    Ok(())
+}
 
-    /// Returns whether the robot's entries are excerpts.
-    pub(crate) fn has_excerpts(&self) -> bool {
-        self.segments.iter().any(|loaded| loaded.attested_time.is_some())
-    }
-
-    /// Sets the timelines of a robot that has only excerpts.
-    pub(crate) fn apply_attested_times(&mut self) -> Result<(), EvidenceError> {
-        let is_excerpt = |loaded: &LoadedSegment| {
-            loaded.attested_time.is_some_and(|time| !time.is_empty()) && loaded.decoded.get_entry_count() == 1
-        };
-        if !self.segments.iter().all(is_excerpt) {
-            return Err(
-                self.reject_excerpt("each needs one entry and a time interval, and no segment may accompany them")
-            );
-        }
-        for branch in &mut self.branches {
-            let intervals =
-                branch.locations.iter().filter_map(|location| self.segments[location.segment as usize].attested_time);
-            let times = intervals.map(|interval| EntryTime {
-                interval,
-                proven: Interval::UNBOUNDED,
-                basis: TimeBasis::Attested,
-            });
-            branch.timeline = Timeline { times: times.collect(), anomalies: Vec::new() };
-        }
-        Ok(())
-    }
-
-    fn reject_excerpt(&self, reason: &'static str) -> EvidenceError {
-        EvidenceError::InvalidExcerpt { robot: self.record.name.clone(), reason }
-    }
+fn reject_excerpt(robot: &DecodedRobot, reason: &'static str) -> EvidenceError {
+    EvidenceError::InvalidExcerpt { robot: robot.record.name.clone(), reason }
 }
 
 impl Answer {
     /// Checks that a listed entry cites each excerpt, and that nothing else depends on one.
     pub(crate) fn check_excerpts(&self) -> Result<(), EvidenceError> {
         for (robot_index, robot) in self.robots.iter().enumerate().filter(|(_, robot)| robot.has_excerpts()) {
-            if robot.is_accountable(&self.header) {
-                return Err(robot.reject_excerpt("the robot's coverage or results need sealed segments"));
+            if robot.affects_verdicts(&self.header) {
+                return Err(reject_excerpt(robot, "the robot's coverage or results need sealed segments"));
             }
             if self.list_entry_ids(robot_index).any(|id| self.listings.get(id) == Listing::Omitted) {
-                return Err(robot.reject_excerpt("no listed entry cites one of them"));
+                return Err(reject_excerpt(robot, "no listed entry cites one of them"));
             }
         }
         Ok(())
@@ -130,7 +121,7 @@ impl Answer {
 
     /// Returns, for each robot, whether a bundle holds its context entries as excerpts.
     pub(crate) fn choose_excerpted_robots(&self) -> Vec<bool> {
-        let is_eligible = |robot: &DecodedRobot| robot.can_be_excerpted(&self.header);
+        let is_eligible = |robot: &DecodedRobot| can_be_excerpted(robot, &self.header);
         let mut is_excerpted: Vec<bool> = self.robots.iter().map(is_eligible).collect();
         let has_candidates = is_excerpted.contains(&true);
         for (robot_index, robot) in self.robots.iter().enumerate().filter(|_| has_candidates) {

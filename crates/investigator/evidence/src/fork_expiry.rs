@@ -16,7 +16,9 @@ pub(crate) fn list_expired_spans(branches: &[&Branch], status: &ChainStatus) -> 
     };
     let is_expired = |first, last| status.explain_absence(first..=last, Reason::Fork) == Reason::Expired;
     for &branch in branches {
-        for (index, entry) in branch.entries.iter().enumerate().filter(|(_, it)| !it.is_linked && it.sequence > 0) {
+        for (index, entry) in
+            branch.entries.iter().enumerate().filter(|(_, entry)| !entry.is_linked && entry.sequence > 0)
+        {
             let latest = get_interval(branch, index).latest;
             let previous = find_latest_entry(branches, entry.sequence, latest);
             // The entry with the preceding sequence is on another branch, or the two would be linked.
@@ -30,7 +32,7 @@ pub(crate) fn list_expired_spans(branches: &[&Branch], status: &ChainStatus) -> 
         }
     }
     let next_sequence =
-        branches.iter().filter_map(|branch| branch.entries.last()).map(|it| it.sequence.saturating_add(1)).max();
+        branches.iter().filter_map(|branch| branch.entries.last()).map(|entry| entry.sequence.saturating_add(1)).max();
     if is_expired(next_sequence.unwrap_or(0), u64::MAX) {
         add_span(find_latest_entry(branches, u64::MAX, i64::MAX), status.superseded_at.unwrap_or(i64::MAX));
     }
@@ -44,7 +46,7 @@ fn get_interval(branch: &Branch, index: usize) -> Interval {
 /// Returns the latest entry of `branches` that is before `sequence`, and not certainly after `time`.
 fn find_latest_entry<'a>(branches: &[&'a Branch], sequence: u64, time: i64) -> Option<(&'a Branch, usize)> {
     let candidates = branches.iter().filter_map(|&branch| {
-        let count = branch.timeline.times.partition_point(|it| it.interval.earliest <= time);
+        let count = branch.timeline.times.partition_point(|other_time| other_time.interval.earliest <= time);
         Some((branch, branch.entries[..count].partition_point(|entry| entry.sequence < sequence).checked_sub(1)?))
     });
     candidates.max_by_key(|&(branch, index)| (get_interval(branch, index).earliest, branch.entries[index].sequence))

@@ -2,50 +2,8 @@
 
 use std::ops::Range;
 
-use cbb_format::NANOSECONDS_PER_SECOND;
-
+use crate::time_format::TimeWriter;
 use crate::{Answer, Event, EvidenceError, PayloadReader};
-
-/// Returns a time in nanoseconds since the Unix epoch as RFC 3339, in UTC with nine decimals.
-pub fn format_time(time: i64) -> String {
-    let timestamp = jiff::Timestamp::from_nanosecond(time.into()).expect("every i64 is within jiff's range");
-    format!("{timestamp:.9}")
-}
-
-/// Formats times like [`format_time`] as JSON strings, reusing the text up to the minute.
-#[derive(Debug, Default)]
-pub struct TimeWriter {
-    minute: Option<i64>,
-    prefix: String,
-}
-
-impl TimeWriter {
-    const NANOSECONDS_PER_MINUTE: i64 = 60 * NANOSECONDS_PER_SECOND;
-    const SUFFIX: [u8; 14] = *b"00.000000000Z\"";
-
-    /// Appends `time` with its quotation marks.
-    pub fn write(&mut self, time: i64, output: &mut Vec<u8>) {
-        let minute = Some(time.div_euclid(Self::NANOSECONDS_PER_MINUTE));
-        if self.minute != minute {
-            self.minute = minute;
-            self.prefix = format!("\"{}\"", format_time(time));
-            self.prefix.truncate(self.prefix.len() - Self::SUFFIX.len());
-        }
-        let mut suffix = Self::SUFFIX;
-        let remainder = time.rem_euclid(Self::NANOSECONDS_PER_MINUTE);
-        let (seconds, fraction) = (remainder / NANOSECONDS_PER_SECOND, (remainder % NANOSECONDS_PER_SECOND) as u32);
-        // Short independent groups of digits are computed in parallel.
-        let groups = [(0..2, seconds as u32), (3..6, fraction / 1_000_000), (6..9, fraction / 1000), (9..12, fraction)];
-        for (indexes, mut value) in groups {
-            for index in indexes.rev() {
-                suffix[index] += (value % 10) as u8;
-                value /= 10;
-            }
-        }
-        output.extend_from_slice(self.prefix.as_bytes());
-        output.extend_from_slice(&suffix);
-    }
-}
 
 /// Writes the events of one answer as JSON objects. Use one per thread.
 #[derive(Debug)]
@@ -95,14 +53,16 @@ impl<'a> EventWriter<'a> {
         let minute = header.wall_time.div_euclid(TimeWriter::NANOSECONDS_PER_MINUTE);
         self.wall_time_writers[minute as usize % self.wall_time_writers.len()].write(header.wall_time, output);
 
-        let flags: [(bool, &[u8]); 7] = [
+        let is_deferred = payload.is_none() && event.is_payload_deferred();
+        let flags: [(bool, &[u8]); 8] = [
             (event.is_forked(), b",\"forked\":true"),
             (event.is_unsealed(), b",\"unsealed\":true"),
             (event.is_after_revocation(), b",\"after_revocation\":true"),
             (header.flags.urgent, b",\"urgent\":true"),
             (header.flags.retained, b",\"retained\":true"),
             (header.flags.observed, b",\"observed\":true"),
-            (payload.is_none(), b",\"redacted\":true,\"payload_base64\":null"),
+            (payload.is_none() && !is_deferred, b",\"redacted\":true,\"payload_base64\":null"),
+            (is_deferred, b",\"payload_deferred\":true,\"payload_base64\":null"),
         ];
         flags.iter().filter(|(is_set, _)| *is_set).for_each(|(_, text)| output.extend_from_slice(text));
         if let Some(source) = event.source() {

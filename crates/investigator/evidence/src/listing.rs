@@ -8,6 +8,7 @@ use cbb_spill::SpillVec;
 
 use crate::citation::TrackTable;
 use crate::entry_table::LoadedEntry;
+use crate::retained::list_retained_context;
 use crate::robot::IndexedCitation;
 use crate::streamed_citation::StreamedTargets;
 use crate::{BundleVersion, CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader};
@@ -179,7 +180,7 @@ impl<'a> Builder<'a> {
 
     fn list_retained(&mut self) {
         for (robot_index, robot) in self.robots.iter().enumerate() {
-            for position in robot.list_retained_context(self.header, self.header.selection.window()) {
+            for position in list_retained_context(robot, self.header, self.header.selection.window()) {
                 let track = self.table.get_track(robot_index, position.branch);
                 self.add_context(EventId { track, index: position.index as u32 });
             }
@@ -195,7 +196,7 @@ impl<'a> Builder<'a> {
     fn list_streamed_targets(&mut self) {
         self.listings.streamed = StreamedTargets::new(self.robots, self.table);
         let omitted = self.header.omitted_targets.iter();
-        let omitted = BTreeMap::from_iter(omitted.map(|(chain, it)| (CitedEntry::get_chain_prefix(chain), it)));
+        let omitted = BTreeMap::from_iter(omitted.map(|(chain, tokens)| (CitedEntry::get_chain_prefix(chain), tokens)));
         let is_omitted = |(cited, _): &&(CitedEntry, bool)| {
             omitted.get(&cited.chain_prefix).is_some_and(|sequences| sequences.binary_search(&cited.sequence).is_ok())
         };
@@ -246,4 +247,35 @@ impl<'a> Builder<'a> {
             self.frontier.push(id);
         }
     }
+}
+
+/// Discloses the streamed entries of `robots` that are context, and returns how many events and context entries
+/// are only streamed.
+pub(crate) fn list_streamed_entries(
+    robots: &mut [DecodedRobot],
+    table: &TrackTable,
+    listings: &Listings,
+) -> [usize; 2] {
+    let [mut event_count, mut context_count] = [0; 2];
+    for (robot_index, DecodedRobot { streamed, branches, .. }) in robots.iter_mut().enumerate() {
+        let Some(streamed) = streamed else {
+            continue;
+        };
+        event_count += streamed.event_count;
+        context_count += streamed.context_count;
+        let branch_index =
+            branches.iter().position(|branch| branch.chain == streamed.stream.chain).expect("it has neighbours");
+        for index in Vec::from_iter(streamed.iter_duplicates(&branches[branch_index])) {
+            match listings.get(EventId { track: table.get_track(robot_index, branch_index), index: index as u32 }) {
+                Listing::Omitted => {}
+                Listing::Result => event_count = event_count.saturating_sub(1),
+                _ => drop(streamed.disclose_entry(branches[branch_index].entries[index].sequence)),
+            }
+        }
+    }
+    for &(robot_index, sequence) in &listings.streamed.unlisted {
+        let streamed = robots[robot_index].streamed.as_mut().expect("only streamed entries are in that list");
+        context_count += usize::from(streamed.disclose_entry(sequence));
+    }
+    [event_count, context_count]
 }

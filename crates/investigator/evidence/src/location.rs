@@ -8,51 +8,22 @@ use cbb_causality::{
 };
 use cbb_format::system::is_system_type;
 use cbb_format::{ChainId, Pose, SequenceRange, SequenceSet};
-use serde::{Deserialize, Serialize, Serializer};
 
 use crate::chain::Branch;
 use crate::entry_table::LoadedEntry;
-use crate::{BundleVersion, DecodedRobot, Event, EvidenceHeader};
-
-/// The pose that is in force at the start of a window.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastPose {
-    /// The robot that recorded it.
-    pub robot: String,
-    /// For a bridge: the vehicle that it is of.
-    pub vehicle: Option<String>,
-    /// The chain of its entry.
-    pub chain: ChainId,
-    /// The sequence of its entry.
-    pub sequence: u64,
-    /// The pose.
-    pub pose: Pose,
-}
-
-/// Writes the poses in metres and radians, like those of events.
-pub(crate) fn serialize_last_poses<S: Serializer>(poses: &[LastPose], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(poses.iter().map(|LastPose { robot, vehicle, chain, sequence, pose }| {
-        let (x, y, heading) = pose.to_metres();
-        let pose = serde_json::json!({"x": x, "y": y, "heading": heading});
-        serde_json::json!({"robot": robot, "vehicle": vehicle, "chain": chain, "sequence": sequence, "pose": pose})
-    }))
-}
+use crate::retained::iter_stated_discontinuities;
+use crate::succession::{can_be_current, has_successor_before, is_superseded_tail};
+use crate::verdicts::LastPose;
+use crate::{BundleVersion, DecodedRobot, EvidenceHeader};
 
 /// Returns the vehicle whose location `entry` reports, unless that is the robot itself.
-fn get_vehicle<'a>(entry: LoadedEntry<'a>) -> Option<&'a str> {
+pub(crate) fn get_vehicle<'a>(entry: LoadedEntry<'a>) -> Option<&'a str> {
     entry.subjects().next().filter(|_| entry.header().flags.observed)
-}
-
-impl<'a> Event<'a> {
-    /// Returns the vehicle of which a bridge observed the event. Without a subject, a robot observed its own software.
-    pub fn get_vehicle(&self) -> Option<&'a str> {
-        get_vehicle(self.get_entry())
-    }
 }
 
 /// Returns the entries of `branch` whose zone an event that was lost in an unclean restart can have replaced.
 fn find_unconfirmed_zones(branch: &Branch) -> SequenceSet {
-    let (mut sequences, mut first) = (SequenceSet::default(), branch.entries.first().map_or(0, |it| it.sequence));
+    let (mut sequences, mut first) = (SequenceSet::default(), branch.entries.first().map_or(0, |entry| entry.sequence));
     for entry in &branch.entries {
         if !entry.is_linked || entry.kind == EntryKind::Recovery {
             first = entry.sequence;
@@ -93,7 +64,7 @@ impl<'a> Locator<'a> {
         let fixed = self.robot.record.get_fixed_location(Window { from: self.start, to: selection.to });
         let (robot, window, is_strict) = (self.robot, selection.window(), version >= BundleVersion::V3);
         let is_current = |branch: &&Branch| {
-            robot.can_be_current(branch, window) && !(is_strict && robot.is_superseded_tail(branch, window))
+            can_be_current(robot, branch, window) && !(is_strict && is_superseded_tail(robot, branch, window))
         };
         // A robot that returns to the site has no location there yet.
         let has_returned = is_strict && robot.list_event_windows(self.header, window).len() > 1;
@@ -139,12 +110,12 @@ impl<'a> Locator<'a> {
         let (mut last_hole_end, mut newest_times) = (None, BTreeMap::new());
         let window = self.header.selection.window();
         let is_current = |branch: &&Branch| {
-            !self.robot.is_superseded_tail(branch, window) && !self.robot.has_successor_before(branch, window)
+            !is_superseded_tail(self.robot, branch, window) && !has_successor_before(self.robot, branch, window)
         };
         for branch in self.robot.branches.iter().filter(is_current) {
             let (mut poses, mut hole_end) = (BTreeMap::new(), None);
             let times = branch.timeline.times.iter().map(|time| time.interval);
-            for (index, time) in times.take_while(|it| it.is_before(window)).enumerate() {
+            for (index, time) in times.take_while(|time| time.is_before(window)).enumerate() {
                 let entry = self.robot.get_entry(branch.locations[index]);
                 if entry.header().sequence > 0 && !branch.follows_predecessor(index) {
                     hole_end = Some(time);
@@ -162,15 +133,19 @@ impl<'a> Locator<'a> {
                     poses.insert(get_vehicle(entry), (time, branch.chain, entry.header().sequence, pose));
                 }
             }
-            let stated_end =
-                self.robot.iter_stated_discontinuities(branch.chain).filter_map(|it| it.last_sequence).max();
+            // The recorder reads no further back for the other vehicles of a bridge.
+            let last_sequence = poses.values().map(|(_, _, sequence, _)| *sequence).max().unwrap_or(0);
+            poses.retain(|_, (_, _, sequence, _)| last_sequence - *sequence <= MAX_HISTORY_ENTRIES);
+            let stated_end = iter_stated_discontinuities(self.robot, branch.chain)
+                .filter_map(|discontinuity| discontinuity.last_sequence)
+                .max();
             poses.retain(|_, (_, _, sequence, _)| Some(*sequence) >= stated_end);
             for (vehicle, found) in poses {
                 let known = latest.entry(vehicle).or_insert(found);
                 *known = if known.0 <= found.0 { found } else { *known };
             }
         }
-        // A pose that a loss has invalidated still replaces those of other branches.
+        // A pose that a loss has invalidated still replaces the older poses of other branches.
         latest.retain(|vehicle, (time, ..)| Some(*time) >= last_hole_end && *time >= newest_times[vehicle]);
         let describe = |(vehicle, (_, chain, sequence, pose)): (Option<&str>, _)| LastPose {
             robot: self.robot.record.name.clone(),
@@ -231,7 +206,11 @@ impl<'a> Locator<'a> {
         });
         let last_before_window = last_before_window.unwrap_or(0);
         // The recorder reads no history past this limit or across a move, so what is loaded by chance must not count.
-        let arrival = self.placements.iter().rfind(|it| it.from <= self.start).map_or(i64::MIN, |it| it.from);
+        let arrival = self
+            .placements
+            .iter()
+            .rfind(|placement| placement.from <= self.start)
+            .map_or(i64::MIN, |placement| placement.from);
         let mut can_lack_vehicles = is_strict && (last_before_window > MAX_HISTORY_ENTRIES || arrival > i64::MIN);
         if can_lack_vehicles {
             [&mut own, &mut unreported].into_iter().for_each(Tracker::unlink_history);
@@ -246,7 +225,7 @@ impl<'a> Locator<'a> {
                 let (entry, time) =
                     (self.robot.get_entry(branch.locations[index]), branch.timeline.times[index].interval);
                 if !(branch.entries[index].is_linked || (is_first_chain && entry.header().sequence == 0)) {
-                    vehicles.values_mut().chain([&mut own, &mut unreported]).for_each(|it| it.add_hole(time));
+                    vehicles.values_mut().chain([&mut own, &mut unreported]).for_each(|vehicle| vehicle.add_hole(time));
                     can_lack_vehicles |= !has_passed_window;
                     if has_passed_window {
                         lookahead_count = MAX_HISTORY_ENTRIES;
@@ -278,7 +257,7 @@ impl<'a> Locator<'a> {
                 if is_strict
                     && has_passed_window
                     && !is_delayed
-                    && get_vehicle(entry).is_some_and(|it| !vehicles.contains_key(it))
+                    && get_vehicle(entry).is_some_and(|vehicle| !vehicles.contains_key(vehicle))
                 {
                     continue;
                 }
@@ -316,8 +295,8 @@ impl<'a> Locator<'a> {
             vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
         }
         // The recorder reads nothing after a departure, so no entry shows whether the chain goes on until then.
-        let stay = self.placements.iter().rfind(|it| it.from <= window.to);
-        if is_strict && stay.is_some_and(|it| it.to < i64::MAX) {
+        let stay = self.placements.iter().rfind(|placement| placement.from <= window.to);
+        if is_strict && stay.is_some_and(|stay| stay.to < i64::MAX) {
             vehicles.values_mut().for_each(Tracker::add_unsearched_entries);
         }
         // A bridge is where its vehicles are, and one that has been silent for long is in no loaded entry.

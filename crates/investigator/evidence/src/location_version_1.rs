@@ -6,6 +6,7 @@ use cbb_causality::{ClockPolicy, Hole, PresenceRecord, Window, find_presence_ran
 use cbb_format::{BoundingBox, Seal};
 
 use crate::chain::Branch;
+use crate::succession::can_be_current;
 use crate::{DecodedRobot, Selection};
 
 /// Returns whether the zone intervals of `seals` select their robot.
@@ -41,7 +42,7 @@ pub(crate) fn read_silence<'a>(
 
 /// Returns whether the entries of `robot` select it.
 pub(crate) fn is_selected_by_entries(robot: &DecodedRobot, selection: &Selection) -> bool {
-    let branches = || robot.branches.iter().filter(|branch| robot.can_be_current(branch, selection.window()));
+    let branches = || robot.branches.iter().filter(|branch| can_be_current(robot, branch, selection.window()));
     let was_in_zone = |branch: &Branch| {
         let locations = &branch.locations[find_presence_range(&branch.timeline.times, selection.window())];
         locations.iter().any(|&location| lists_zone(selection, robot.get_entry(location).zone()))

@@ -2,25 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use cbb_format::{ChainId, Hash};
-use serde::{Deserialize, Serialize};
-
+use crate::entry_reference::EntryReference;
 use crate::{
     Answer, EdgeKind, Event, EventId, Evidence, EvidenceError, EvidenceHeader, PathStep, RelationKind, RobotEvidence,
     Selection,
 };
-
-/// One entry, identified as a range's end is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EntryReference {
-    /// The entry's chain.
-    pub chain: ChainId,
-    /// The entry's position.
-    pub sequence: u64,
-    /// The entry's hash.
-    pub hash: Hash,
-}
 
 impl From<Event<'_>> for EntryReference {
     fn from(event: Event<'_>) -> Self {

@@ -2,33 +2,16 @@
 
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use bytes::Bytes;
-use cbb_format::FormatError;
-
+use crate::track_payloads::{SharedSegment, TrackPayloads};
 use crate::{Answer, Event, EvidenceError};
-
-/// A segment that the first reader to need it decompresses for all.
-#[derive(Debug)]
-struct SharedSegment {
-    segment_index: u32,
-    first_sequence: u64,
-    payloads: OnceLock<Result<Bytes, FormatError>>,
-}
-
-/// The decompressed segments of one track.
-#[derive(Debug, Default)]
-pub(crate) struct TrackPayloads {
-    /// Those that a reader may still hold.
-    open: Vec<Weak<SharedSegment>>,
-    /// The latest one in the chain, at which the reader of the next part of the answer starts.
-    latest: Option<Arc<SharedSegment>>,
-}
 
 impl TrackPayloads {
     fn open_segment(&mut self, event: &Event<'_>) -> Arc<SharedSegment> {
         let (segment_index, first_sequence) = (event.get_segment_index(), event.segment.segment.sequences.first);
         self.open.retain(|segment| segment.strong_count() > 0);
-        if let Some(segment) = self.open.iter().filter_map(Weak::upgrade).find(|it| it.segment_index == segment_index) {
+        if let Some(segment) =
+            self.open.iter().filter_map(Weak::upgrade).find(|open| open.segment_index == segment_index)
+        {
             return segment;
         }
         let segment = Arc::new(SharedSegment { segment_index, first_sequence, payloads: OnceLock::new() });
@@ -54,11 +37,14 @@ impl<'a> PayloadReader<'a> {
         Self { shared: &answer.payloads, current: vec![None; answer.payloads.len()] }
     }
 
-    /// Returns the payload of `event`, or `None` if it is redacted. `event` must be of the same answer.
+    /// Returns the payload of `event`, or `None` if it is redacted or still deferred. `event` must be of the same answer.
     #[inline]
     pub fn read(&mut self, event: &Event<'a>) -> Result<Option<&[u8]>, EvidenceError> {
         let Some(range) = event.get_entry().get_payload_range().filter(|_| !event.is_withheld()) else {
-            return Ok(None);
+            return Ok(event
+                .find_deferred_payload()
+                .filter(|_| !event.is_withheld())
+                .map(|payload| &payload.get_bytes()[..]));
         };
         if let Some(payloads) = &event.segment.payloads {
             return Ok(Some(&payloads[range]));
@@ -77,5 +63,12 @@ impl<'a> PayloadReader<'a> {
             Ok(payloads) => Ok(Some(&payloads[range])),
             Err(cause) => Err(EvidenceError::InvalidSegment { robot: event.robot().to_owned(), cause: cause.clone() }),
         }
+    }
+}
+
+impl Answer {
+    /// Returns a reader of payloads. Use one per thread.
+    pub fn payload_reader(&self) -> PayloadReader<'_> {
+        PayloadReader::new(self)
     }
 }

@@ -36,8 +36,8 @@ pub fn list_rare_citations(header: &EvidenceHeader, robots: &[DecodedRobot], dig
                 Some(streamed) => streamed.rare_types.clone(),
                 None => {
                     let indexes =
-                        (0..branch.entries.len()).filter(|&it| robot.is_in_selected_window(header, branch, it));
-                    find_rare_types(indexes.clone().map(|it| [get_type(it)]), indexes.count() as u64)
+                        (0..branch.entries.len()).filter(|&index| robot.is_in_selected_window(header, branch, index));
+                    find_rare_types(indexes.clone().map(|index| [get_type(index)]), indexes.count() as u64)
                 }
             };
             let is_rare =

@@ -1,11 +1,11 @@
 //! What the registry states about a site and its robots, in the form that a bundle holds.
 
-use cbb_causality::{ClockPolicy, FIRST_LOCATION_LEAD_NS, Reason, Window};
-use cbb_control_state::FixedLocation;
+use cbb_causality::{FIRST_LOCATION_LEAD_NS, Reason, Window};
+use cbb_control_state::{FixedLocation, ServiceChange};
 use cbb_format::{ChainId, Finding, FindingId, FindingKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleVersion, EvidenceHeader, format_time};
+use crate::format_time;
 
 /// The site of a selection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +87,9 @@ pub struct RobotRecord {
     /// Where it was registered to be, in ascending order of time.
     #[serde(default)]
     pub fixed_locations: Vec<FixedLocation>,
+    /// Its suspensions and resumptions, in ascending order of time. From version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub service_changes: Vec<ServiceChange>,
     /// The chains after the first that an enrolment registered, before which they could not run.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub enrolled_chains: Vec<ChainId>,
@@ -125,6 +128,7 @@ impl RobotRecord {
         !(self.unlinked_sequences.is_empty()
             && self.returned_ranges.is_empty()
             && self.preceding_ranges.is_empty()
+            && self.service_changes.is_empty()
             && self.lost_spans.is_empty())
     }
 
@@ -192,17 +196,6 @@ impl RobotRecord {
             last.to = last.to.map(|retired_at| retired_at.max(service.to));
         }
         record.list_site_windows(site, window)
-    }
-
-    /// Returns the assumptions about this robot's clocks under `header`.
-    pub fn get_clock_policy(&self, header: &EvidenceHeader) -> ClockPolicy {
-        let enrolled_at = self.placements.first().map_or(i64::MIN, |placement| placement.from);
-        ClockPolicy {
-            trusts_wall_clock: header.version == BundleVersion::V1,
-            carries_distant_anchors: header.version < BundleVersion::V3,
-            trusts_order_across_holes: header.version < BundleVersion::V4,
-            ..ClockPolicy::new(header.site.clock_error_bound_ns, enrolled_at)
-        }
     }
 }
 

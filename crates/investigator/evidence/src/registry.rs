@@ -50,7 +50,9 @@ impl EvidenceHeader {
             attested_holes: Default::default(),
             unknown_types: Vec::new(),
             path: Vec::new(),
+            unreadable_payload_robots: Vec::new(),
             gathered_selection: None,
+            deferred_payloads: Default::default(),
         }
     }
 }
@@ -91,6 +93,7 @@ impl RobotRecord {
             preceding_ranges: Vec::new(),
             lost_spans: Vec::new(),
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
+            service_changes: state.get_service_changes(robot.id).to_vec(),
             defects: state
                 .findings
                 .iter_robot_revisions(robot.id)

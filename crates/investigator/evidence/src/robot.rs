@@ -1,16 +1,16 @@
-//! The part of an evaluation that needs only one robot's evidence.
+//! One robot's decoded evidence. `robot_evaluation` builds it.
 
 use cbb_causality::{AnomalyCause, EntryKind, PresenceRecord, Window};
-use cbb_format::{ChainId, Seal, StreamClass, Token};
+use cbb_format::{ChainId, Seal, SequenceRange, SequenceSet, StreamClass, StreamKey, Token};
 use cbb_spill::SpillVec;
 
-use crate::chain::{Branch, Location, MAX_BRANCHES, Position, find_entry, link_segments};
-use crate::coverage::{Coverage, assess_coverage};
+use crate::chain::{Branch, Location, Position, find_entry};
 use crate::entry_table::LoadedEntry;
 use crate::segment::{LoadedSegment, SegmentDecoder};
+use crate::verdicts::Coverage;
 use crate::{
-    BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord,
-    RobotEvidence, RobotRecord, Serial, SkippedEntries, StreamedEntries,
+    BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, FindingRecord, Receipt, RobotRecord,
+    Serial, SiteScope, SkippedEntries, StreamedEntries,
 };
 
 /// One robot's entries, authenticated, linked and bounded in time.
@@ -22,7 +22,7 @@ pub struct DecodedRobot {
     pub(crate) findings: Vec<FindingRecord>,
     pub(crate) segments: SpillVec<LoadedSegment>,
     pub(crate) branches: Vec<Branch>,
-    /// The result of [`Self::order_chains`].
+    /// The result of `order_chains`.
     pub(crate) ordered_chains: Vec<crate::ChainRecord>,
     /// One element per branch.
     pub(crate) indexes: Vec<BranchIndex>,
@@ -32,12 +32,15 @@ pub struct DecodedRobot {
     pub(crate) streamed: Option<Box<StreamedEntries>>,
     /// The argument of each [`Self::add_skipped_entries`].
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
-    /// `Some` if [`Self::trim_to_scope`] has removed a stream.
-    pub(crate) untrimmed: Option<std::sync::Arc<crate::bundle::scope_trimming::UntrimmedRobot>>,
+    pub(crate) required_entries: Vec<(ChainId, cbb_format::SequenceRange)>,
+    /// The arguments of [`Self::add_stripped`].
+    pub(crate) stripped: Option<(cbb_format::StreamKey, cbb_format::SequenceSet)>,
+    /// `Some` if `trim_to_scope` has removed a stream.
+    pub(crate) untrimmed: Option<std::sync::Arc<UntrimmedRobot>>,
     /// The rules by which the segments were linked.
     pub(crate) version: BundleVersion,
-    options: DecodeOptions,
-    clock_error_bound_ns: i64,
+    pub(crate) options: DecodeOptions,
+    pub(crate) clock_error_bound_ns: i64,
 }
 
 /// The entries of a branch that the steps across robots visit.
@@ -75,18 +78,9 @@ impl BranchIndex {
     }
 }
 
-/// Decodes one robot's evidence on the calling thread.
-pub fn decode_robot(
-    header: &EvidenceHeader,
-    evidence: RobotEvidence,
-    options: DecodeOptions,
-) -> Result<DecodedRobot, EvidenceError> {
-    DecodedRobot::decode(header, evidence, options, &Serial)
-}
-
 /// Authenticated segments of one robot that are not linked yet.
 #[derive(Debug)]
-pub struct SegmentBatch(SpillVec<LoadedSegment>);
+pub struct SegmentBatch(pub(crate) SpillVec<LoadedSegment>);
 
 impl SegmentBatch {
     /// Decodes some `segments` of the robot that `record` describes, on the calling thread.
@@ -101,67 +95,6 @@ impl SegmentBatch {
 }
 
 impl DecodedRobot {
-    pub(crate) fn decode(
-        header: &EvidenceHeader,
-        evidence: RobotEvidence,
-        options: DecodeOptions,
-        executor: &impl Executor,
-    ) -> Result<Self, EvidenceError> {
-        Self::decode_with_batches(header, evidence, Vec::new(), options, executor)
-    }
-
-    /// Evaluates `evidence` and `batches` together. A presence record is invalid without its shutdown entries.
-    pub(crate) fn decode_with_batches(
-        header: &EvidenceHeader,
-        evidence: RobotEvidence,
-        batches: Vec<SegmentBatch>,
-        options: DecodeOptions,
-        executor: &impl Executor,
-    ) -> Result<Self, EvidenceError> {
-        let RobotEvidence { record, segments, presence, is_available, findings } = evidence;
-        let decoder = SegmentDecoder { header, record: &record, options };
-        decoder.verify_seals(presence.iter().flat_map(PresenceRecord::iter_seals))?;
-        let segments = decoder.decode_all(segments, executor)?;
-        let (branches, indexes, coverage) = (Vec::new(), Vec::new(), None);
-        let mut robot = Self {
-            record,
-            presence,
-            is_available,
-            findings,
-            segments,
-            branches,
-            indexes,
-            coverage,
-            ordered_chains: Vec::new(),
-            streamed: None,
-            skipped: Vec::new(),
-            untrimmed: None,
-            version: header.version,
-            options,
-            clock_error_bound_ns: 0,
-        };
-        robot.add_batches(header, batches)?;
-        Ok(robot)
-    }
-
-    /// Decodes more segments, such as the targets of citations, and evaluates the robot again.
-    pub fn add_segments(
-        &mut self,
-        header: &EvidenceHeader,
-        segments: Vec<EvidenceSegment>,
-    ) -> Result<(), EvidenceError> {
-        let segments = self.create_decoder(header).decode_all(segments, &Serial)?;
-        self.add_batches(header, vec![SegmentBatch(segments)])
-    }
-
-    /// Adds `batches`, which were decoded with this robot's record, and evaluates the robot again.
-    pub fn add_batches(&mut self, header: &EvidenceHeader, batches: Vec<SegmentBatch>) -> Result<(), EvidenceError> {
-        self.segments.reserve_exact(batches.iter().map(|batch| batch.0.len()).sum());
-        batches.into_iter().for_each(|batch| self.segments.extend(batch.0));
-        self.relink(header)?;
-        self.restore_cited_streams(header)
-    }
-
     /// Adds `ranges` to [`RobotRecord::preceding_ranges`].
     pub fn add_preceding_ranges(&mut self, ranges: Vec<crate::PrecedingRange>) {
         self.record.preceding_ranges.extend(ranges);
@@ -186,27 +119,17 @@ impl DecodedRobot {
         !defects.is_empty()
     }
 
+    /// States that no quorum has answered for the robot, and returns whether that is new, like [`Self::add_defects`].
+    pub fn mark_unavailable(&mut self) -> bool {
+        std::mem::take(&mut self.is_available)
+    }
+
     /// Adds to [`RobotRecord::unlinked_sequences`], like [`Self::add_defects`].
     pub fn add_unlinked_sequences(&mut self, ranges: &[(ChainId, u64, u64)]) -> bool {
         let all_ranges = std::collections::BTreeSet::from_iter(self.record.unlinked_sequences.iter().chain(ranges));
         let has_new_range = all_ranges.len() > self.record.unlinked_sequences.len();
         self.record.unlinked_sequences = all_ranges.into_iter().copied().collect();
         has_new_range
-    }
-
-    /// States which entries of the selection have no payload, for a recorder: only retention removes one from its records.
-    pub fn note_expired_payloads(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        let find_range = |(branch, index): (&Branch, &BranchIndex)| {
-            let matching =
-                branch.locations.iter().zip(index.is_matching.iter()).filter(|(_, is_matching)| **is_matching);
-            let entries = matching.map(|(&location, _)| self.get_entry(location));
-            let mut sequences = entries.filter(|it| it.get_payload_range().is_none()).map(|it| it.header().sequence);
-            let first = sequences.next()?;
-            Some((branch.chain, first, sequences.next_back().unwrap_or(first)))
-        };
-        self.record.expired_payloads = self.branches.iter().zip(&self.indexes).filter_map(find_range).collect();
-        self.coverage = assess_coverage(self, header)?;
-        Ok(())
     }
 
     /// Adds the `skipped` entries of each chain. The next [`Self::add_batches`] evaluates them.
@@ -230,7 +153,7 @@ impl DecodedRobot {
 
     /// Returns whether coverage or results depend on the robot's segments. Otherwise they give
     /// only context, which the citing entries' hashes authenticate.
-    pub(crate) fn is_accountable(&self, header: &EvidenceHeader) -> bool {
+    pub(crate) fn affects_verdicts(&self, header: &EvidenceHeader) -> bool {
         (self.coverage.is_some() && self.presence.is_none())
             || self.indexes.iter().any(|index| !index.with_subjects.is_empty())
             || !header.path.is_empty()
@@ -248,7 +171,7 @@ impl DecodedRobot {
     }
 
     /// Returns whether presence seals stand for the robot's entries, although a fork has made them void.
-    pub fn has_void_presence(&self) -> bool {
+    pub(crate) fn has_forked_presence(&self) -> bool {
         let mut spans = self.coverage.iter().flat_map(|coverage| &coverage.missing);
         self.list_standalone_seals().next().is_some() && spans.any(|span| span.reason == crate::Reason::Fork)
     }
@@ -286,8 +209,14 @@ impl DecodedRobot {
 
     /// Returns whether a loaded or streamed entry has `event_type`.
     pub fn has_event_type(&self, event_type: &str) -> bool {
-        self.get_streamed().is_some_and(|it| it.event_types.contains(&cbb_format::NameHash::new(event_type)))
+        self.get_streamed()
+            .is_some_and(|streamed| streamed.event_types.contains(&cbb_format::NameHash::new(event_type)))
             || self.segments.iter().any(|loaded| loaded.decoded.list_types().any(|name| name == event_type))
+    }
+
+    /// Returns the entries on which an [`Evaluator`](crate::Evaluator) has found its windows to depend. They exclude a prefetch.
+    pub fn get_required_entries(&self) -> &[(ChainId, cbb_format::SequenceRange)] {
+        &self.required_entries
     }
 
     /// Returns the number of distinct decoded entries.
@@ -328,36 +257,6 @@ impl DecodedRobot {
         anomalies.any(|anomaly| anomaly.cause != AnomalyCause::WallClock)
     }
 
-    pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        self.branches = link_segments(&self.segments, header.version).ok_or_else(|| EvidenceError::LimitExceeded {
-            robot: self.record.name.clone(),
-            field: "branches",
-            limit: MAX_BRANCHES,
-        })?;
-        for (chain, skipped) in &self.skipped {
-            let is_sealed = |branch: &&mut Branch| (branch.chain, branch.class) == (*chain, StreamClass::Sealed);
-            if let [trunk] = &mut Vec::from_iter(self.branches.iter_mut().filter(is_sealed))[..] {
-                trunk.link_across(&skipped.sequences);
-            }
-        }
-        self.ordered_chains = self.order_chains(header.version);
-        self.clock_error_bound_ns = header.site.clock_error_bound_ns;
-        if self.has_excerpts() {
-            self.apply_attested_times()?;
-        } else {
-            self.estimate_branch_times(header);
-        }
-        self.apply_selection(header)
-    }
-
-    /// Recomputes everything that depends on the selection.
-    pub(crate) fn apply_selection(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        let windows = self.list_event_windows(header, header.selection.window());
-        self.indexes = self.branches.iter().map(|branch| self.index_branch(branch, header, &windows)).collect();
-        self.coverage = assess_coverage(self, header)?;
-        Ok(())
-    }
-
     /// Returns the parts of `window` whose events belong to the selected site.
     pub(crate) fn list_event_windows(&self, header: &EvidenceHeader, window: Window) -> Vec<Window> {
         crate::SiteScope::Sites([header.selection.site.clone()].into()).list_windows(&self.record, window)
@@ -383,7 +282,11 @@ impl DecodedRobot {
             let end = if has_ended { interval.earliest.saturating_sub(1).max(window.from) } else { i64::MAX };
             (interval.latest >= retired_at.max(window.from)).then_some(end)
         });
-        let start = if is_early { i64::MIN } else { i64::MAX };
+        let can_have_late_event =
+            header.version >= BundleVersion::V4 && placements.first().is_some_and(|first| window.from < first.from);
+        let late_starts =
+            branches().filter(|_| can_have_late_event).filter_map(|branch| branch.find_first_delayed_time(window));
+        let start = if is_early { i64::MIN } else { late_starts.min().unwrap_or(i64::MAX) };
         let service = Window { from: start, to: ends.max().unwrap_or(i64::MIN) };
         self.record.list_extended_windows(&header.selection.site, window, service)
     }
@@ -395,37 +298,6 @@ impl DecodedRobot {
             let is_enrolment = entry.sequence == 0 || (entry.boot, entry.kind) == (0, EntryKind::Shutdown);
             !is_enrolment && !time.interval.overlaps(window) && time.without_wall_clock().overlaps(window)
         })
-    }
-
-    fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {
-        let mut index =
-            BranchIndex { is_matching: SpillVec::with_capacity(branch.entries.len()), ..BranchIndex::default() };
-        index.lengths.reserve_exact(branch.entries.len());
-        // What a robot records after it has left was never in force in the site.
-        let last_window = windows.last().filter(|_| header.version >= BundleVersion::V3);
-        let last_window = last_window.copied().unwrap_or(header.selection.window());
-        for (entry_index, (location, time)) in (0..).zip(branch.locations.iter().zip(&branch.timeline.times)) {
-            let entry = self.get_entry(*location);
-            let event_interval = branch.get_event_time(entry_index as usize).interval;
-            let is_matching = windows.iter().any(|&window| event_interval.overlaps(window))
-                && header.selection.accepts_type(entry.event_type());
-            index.is_matching.push(is_matching);
-            index.lengths.push(entry.estimate_length() as u32);
-            index.citations.extend(entry.citations().iter().map(|&token| IndexedCitation {
-                token,
-                index: entry_index,
-                is_urgent: entry.header().flags.urgent,
-                is_unmerged: token.hlc >= entry.header().hlc,
-            }));
-            if is_matching && entry.subjects().len() > 0 {
-                index.with_subjects.push(entry_index);
-            }
-            let retained_since = if header.version >= BundleVersion::V4 { event_interval } else { time.interval };
-            if entry.header().flags.retained && !retained_since.is_after(last_window) {
-                index.retained.push(entry_index);
-            }
-        }
-        index
     }
 
     /// Returns an entry.
@@ -457,9 +329,9 @@ impl DecodedRobot {
         let branches = Vec::from_iter(self.list_sealed_branches(chain));
         (1..branches.len()).any(|count| {
             let first = branches[count].entries[0];
-            branches[..count]
-                .iter()
-                .any(|it| it.search(first.sequence).is_some_and(|index| it.entries[index].boot == first.boot))
+            branches[..count].iter().any(|earlier| {
+                earlier.search(first.sequence).is_some_and(|index| earlier.entries[index].boot == first.boot)
+            })
         })
     }
 
@@ -480,4 +352,57 @@ impl DecodedRobot {
         };
         branches.map(|branch| find_divergence(&branch.entries[0])).min()
     }
+
+    /// Returns whether the robot's entries are excerpts.
+    pub(crate) fn has_excerpts(&self) -> bool {
+        self.segments.iter().any(|loaded| loaded.attested_time.is_some())
+    }
+
+    /// Returns whether no claim of the answer depends on the robot's segments.
+    pub(crate) fn gives_only_context(&self, header: &EvidenceHeader) -> bool {
+        !self.affects_verdicts(header)
+            && self.presence.iter().all(|presence| presence.list_boot_ends().next().is_none())
+    }
+
+    /// Adds `entries`. The next [`Self::add_batches`] evaluates them, and [`Self::remove_invalid_streamed`] must follow
+    /// that and each later change.
+    pub fn add_streamed(&mut self, mut entries: StreamedEntries) {
+        self.skipped = vec![(entries.stream.chain, std::mem::take(&mut entries.bounds))];
+        self.streamed = Some(Box::new(entries));
+    }
+
+    /// Returns the entries that a bundle holds in parts.
+    pub fn get_streamed(&self) -> Option<&StreamedEntries> {
+        self.streamed.as_deref()
+    }
+
+    /// Returns the receipt of each streamed record, in ascending order.
+    pub(crate) fn iter_streamed_receipts(&self) -> impl Iterator<Item = Receipt> {
+        let skipped = self.skipped.iter().filter(|_| self.streamed.is_some());
+        skipped.flat_map(|(_, skipped)| &skipped.receipts).map(|(receipt, _)| *receipt)
+    }
+
+    /// States that the segments of `stream` which lack a payload among `sequences` are stripped.
+    pub fn add_stripped(&mut self, stream: StreamKey, sequences: SequenceSet) {
+        self.stripped = Some((stream, sequences));
+    }
+
+    /// Returns whether only replicas have some of the entries or their payloads, so that a node cannot render the answer.
+    pub fn needs_parts(&self) -> bool {
+        self.streamed.is_some() || self.stripped.is_some()
+    }
+
+    pub(crate) fn is_stripped(&self, chain: ChainId, sequences: SequenceRange) -> bool {
+        self.stripped.as_ref().is_some_and(|(stream, stripped)| stream.chain == chain && stripped.covers(sequences))
+    }
+}
+
+pub(crate) type Stream = (ChainId, StreamClass);
+
+/// A robot as it was before `trim_to_scope` removed `removed_streams`.
+#[derive(Debug)]
+pub(crate) struct UntrimmedRobot {
+    pub(crate) robot: DecodedRobot,
+    pub(crate) scope: SiteScope,
+    pub(crate) removed_streams: Vec<Stream>,
 }

@@ -63,8 +63,8 @@ impl SchemaIndex {
             && summary.selected.binary_search_by(|robot| robot.as_str().cmp(event.robot())).is_ok();
         let mut entries = versions.filter(|_| has_context).map(|id| answer.get_event_by_id(id));
         entries
-            .rfind(|it| it.sequence() < event.sequence())
-            .filter(|it| !it.is_forked() && !it.is_before_hole())
-            .map(|it| it.id())
+            .rfind(|candidate| candidate.sequence() < event.sequence())
+            .filter(|entry| !entry.is_forked() && !entry.is_before_hole())
+            .map(|entry| entry.id())
     }
 }

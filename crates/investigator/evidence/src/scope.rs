@@ -1,4 +1,4 @@
-//! The sites that a caller may read, and the reduction of an answer to them.
+//! Reduces an answer to the sites that a caller may read.
 //!
 //! An entry belongs to each site in which its robot was at some time of the entry's interval.
 
@@ -9,69 +9,13 @@ use cbb_format::system::is_redactable_type;
 
 use crate::citation::TrackTable;
 use crate::listing::{Listing, Listings};
-use crate::{Answer, DecodedRobot, Event, EvidenceError, EvidenceHeader, FindingRecord, Interval, Reason, Window};
-use crate::{EventId, RobotRecord};
-
-/// The sites whose recorded data a caller may read.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum SiteScope {
-    /// Every site.
-    All,
-    /// Only these sites.
-    Sites(BTreeSet<String>),
-}
+use crate::site_scope::SiteScope;
+use crate::{Answer, DecodedRobot, Event, EventId, EvidenceError, EvidenceHeader, FindingRecord, Interval, Reason};
 
 /// [`assemble`](crate::assemble) or [`assemble_unordered`](crate::assemble_unordered).
 pub type Assembler = fn(EvidenceHeader, Vec<DecodedRobot>) -> Result<Answer, EvidenceError>;
 
-impl RobotRecord {
-    /// Returns each site of the robot with the period whose events belong to it.
-    ///
-    /// Only a move bounds a period. Events from before an enrolment or after a retirement are evidence.
-    pub fn iter_site_intervals(&self) -> impl Iterator<Item = (&str, Window)> {
-        self.placements.iter().enumerate().map(|(index, placement)| {
-            let from = if index == 0 { i64::MIN } else { placement.from };
-            (&*placement.site, Window { from, to: self.placements.get(index + 1).map_or(i64::MAX, |next| next.from) })
-        })
-    }
-
-    /// Returns the sites to which what the robot recorded at some time of `interval` belongs.
-    pub fn iter_sites(&self, interval: Interval) -> impl Iterator<Item = &str> {
-        self.iter_site_intervals()
-            .filter(move |(_, site_interval)| interval.overlaps(*site_interval))
-            .map(|(site, _)| site)
-    }
-}
-
 impl SiteScope {
-    /// Returns whether the scope has `site`.
-    pub fn contains(&self, site: &str) -> bool {
-        match self {
-            Self::All => true,
-            Self::Sites(sites) => sites.contains(site),
-        }
-    }
-
-    /// Returns whether the robot of `record` was in the scope at some time of `interval`.
-    pub fn overlaps(&self, record: &RobotRecord, interval: Interval) -> bool {
-        *self == Self::All || record.iter_sites(interval).any(|site| self.contains(site))
-    }
-
-    /// Returns whether the robot of `record` was in the scope during all of `interval`.
-    pub fn covers(&self, record: &RobotRecord, interval: Interval) -> bool {
-        self.overlaps(record, interval) && record.iter_sites(interval).all(|site| self.contains(site))
-    }
-
-    /// Returns the parts of `window` in which the robot of `record` was in the scope.
-    pub fn list_windows(&self, record: &RobotRecord, window: Window) -> Vec<Window> {
-        let site_intervals = record.iter_site_intervals().filter(|(site, _)| self.contains(site));
-        let parts = site_intervals.map(|(_, site_interval)| Window {
-            from: site_interval.from.max(window.from),
-            to: site_interval.to.min(window.to),
-        });
-        parts.filter(|part| part.from <= part.to).collect()
-    }
-
     /// Returns whether a decoded entry of `robot` is outside the scope.
     pub fn excludes_any_entry(&self, robot: &DecodedRobot) -> bool {
         let mut times = robot.branches.iter().flat_map(|branch| &branch.timeline.times);
@@ -129,6 +73,7 @@ impl SiteScope {
         if !self.overlaps(&robot.record, Interval::UNBOUNDED) {
             robot.record.placements.clear();
             robot.record.fixed_locations.clear();
+            robot.record.service_changes.clear();
             robot.record.defects.retain(|defect| defect.reason == Reason::Expired);
         }
     }
@@ -144,8 +89,9 @@ impl SiteScope {
         matches!(finding.kind, FindingKind::RetainedLimit | FindingKind::RetainedUnconfirmed)
             || reported_at.is_some_and(|time| self.overlaps(&robot.record, Interval::new(time, time)))
             || sequences.is_some_and(|sequences| {
-                entries
-                    .any(|(it, time)| sequences.contains(&it.sequence) && self.overlaps(&robot.record, time.interval))
+                entries.any(|(entry, time)| {
+                    sequences.contains(&entry.sequence) && self.overlaps(&robot.record, time.interval)
+                })
             })
     }
 
@@ -159,7 +105,7 @@ impl SiteScope {
             let intervals = branches.iter().flat_map(|branch| &branch.timeline.times).map(|time| time.interval);
             let last = intervals.filter(|interval| interval.earliest <= span.from).max();
             if !self.covers(record, Interval::new(i64::MIN, span.from))
-                && !last.is_some_and(|it| self.overlaps(record, it))
+                && !last.is_some_and(|interval| self.overlaps(record, interval))
             {
                 span.last_zone = None;
             }

@@ -34,6 +34,8 @@ pub(crate) struct LoadedSegment {
     pub anchors: Vec<AnchorSummary>,
     /// Set for an excerpt.
     pub attested_time: Option<Interval>,
+    /// Whether a node has cut the entries out of a segment whose seal covers them.
+    pub is_sealed_slice: bool,
 }
 
 impl LoadedSegment {
@@ -42,7 +44,8 @@ impl LoadedSegment {
         let last_receipt = Receipt { sequence: segment.sequences.last, received_at };
         let mut receipts = SmallVec::from_iter(earlier_receipts.into_iter().chain([last_receipt]));
         receipts.sort_unstable();
-        Self { segment, decoded, payloads: None, class, is_saved, receipts, anchors: Vec::new(), attested_time }
+        let (payloads, anchors, is_sealed_slice) = Default::default();
+        Self { segment, decoded, payloads, class, is_saved, receipts, anchors, attested_time, is_sealed_slice }
     }
 
     /// Returns the input that this segment was decoded from.
@@ -75,7 +78,7 @@ impl LoadedSegment {
     /// Returns the number of leading entries that a seal of this segment covers.
     pub fn get_sealed_count(&self) -> usize {
         match self.segment.seals.last() {
-            _ if self.attested_time.is_some() => self.decoded.get_entry_count(),
+            _ if self.attested_time.is_some() || self.is_sealed_slice => self.decoded.get_entry_count(),
             Some(seal) if self.class != StreamClass::Unsealed => {
                 (seal.body.sequence - self.segment.sequences.first) as usize + 1
             }
@@ -117,7 +120,9 @@ impl SegmentDecoder<'_> {
         let robot = || self.record.name.clone();
         let segment = Segment::parse(input.bytes.clone())
             .map_err(|cause| EvidenceError::InvalidSegment { robot: robot(), cause })?;
-        if let Some(receipt) = input.earlier_receipts.iter().find(|it| !segment.sequences.contains(it.sequence)) {
+        if let Some(receipt) =
+            input.earlier_receipts.iter().find(|receipt| !segment.sequences.contains(receipt.sequence))
+        {
             return Err(EvidenceError::InvalidReceipt { robot: robot(), sequence: receipt.sequence });
         }
         if !self.record.chains.iter().any(|chain| chain.id == segment.chain) {

@@ -4,7 +4,7 @@ use cbb_causality::{Circle, Window};
 use cbb_format::system::is_system_type;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, DecodedRobot, format_time};
+use crate::format_time;
 
 /// A site, a time window, and optional filters. Times are nanoseconds since the Unix epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -103,11 +103,6 @@ impl Selection {
         }
     }
 
-    /// Returns those of `types` that no loaded entry of `robots` has.
-    pub fn list_absent_types(&self, robots: &[DecodedRobot]) -> Vec<String> {
-        self.types.iter().filter(|name| !robots.iter().any(|robot| robot.has_event_type(name))).cloned().collect()
-    }
-
     /// Checks that evidence gathered for `outer` is sufficient for this selection.
     pub fn check_inside(&self, outer: &Self) -> Result<(), SelectionError> {
         let is_subset = |inner: &[String], outer: &[String]| {
@@ -129,24 +124,5 @@ impl Selection {
             return Ok(());
         };
         Err(SelectionError::OutsideBundle(reason))
-    }
-}
-
-impl Answer {
-    /// Checks that the evidence names each of `zones`. Every robot would be outside a mistyped one.
-    pub fn check_zone_names(&self, zones: &[String]) -> Result<(), SelectionError> {
-        let is_known = |zone: &String| {
-            let normalized_zone = cbb_causality::normalize_zone_name(zone);
-            let is_zone = |name: &str| cbb_causality::normalize_zone_name(name) == normalized_zone;
-            let has_zone = |robot: &DecodedRobot| {
-                robot.record.fixed_locations.iter().any(|location| is_zone(&location.zone))
-                    || robot.list_standalone_seals().any(|seal| is_zone(&seal.body.zone))
-                    || robot.segments.iter().flat_map(|it| it.decoded.iter_entries()).any(|entry| is_zone(entry.zone()))
-            };
-            let drawn_zones = self.header.maps.iter().flat_map(|map| map.get_zones().keys());
-            self.header.selection.zones.iter().chain(drawn_zones).any(|name| is_zone(name))
-                || self.robots.iter().any(has_zone)
-        };
-        zones.iter().find(|zone| !is_known(zone)).map_or(Ok(()), |zone| Err(SelectionError::UnknownZone(zone.clone())))
     }
 }

@@ -25,7 +25,8 @@ pub struct SkippedEntries {
 impl SkippedEntries {
     /// Returns whether the second summary continues the first without a restart or an unmerged citation.
     pub(crate) fn is_continued_regularly([previous, next]: [&Summary; 2]) -> bool {
-        const REGULAR_FLAGS: u16 = SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0 | SummaryFlags::DELAYED.0;
+        const REGULAR_FLAGS: u16 =
+            SummaryFlags::URGENT.0 | SummaryFlags::RETAINED.0 | SummaryFlags::DELAYED.0 | SummaryFlags::DEFERRED.0;
         (previous.flags.0 | next.flags.0) & !REGULAR_FLAGS == 0
             && previous.range.is_continued_by(&next.range)
             && previous.first.boot == next.last.boot
@@ -34,7 +35,8 @@ impl SkippedEntries {
     }
 
     /// Returns, for each of the ascending `summaries`, whether no coverage and no time bound needs its entries.
-    pub fn list_skippable(summaries: &[&Summary]) -> Vec<bool> {
+    /// If `is_settled`, the summaries are known to cover the window, so that no missing span starts at a watermark.
+    pub fn list_skippable(summaries: &[&Summary], is_settled: bool) -> Vec<bool> {
         let (mut is_skippable, mut later_watermark_count) = (vec![false; summaries.len()], 0);
         for index in (1..summaries.len().saturating_sub(1)).rev() {
             let [previous, summary, next] = [index - 1, index, index + 1].map(|index| summaries[index]);
@@ -43,7 +45,7 @@ impl SkippedEntries {
             later_watermark_count =
                 if is_linked { later_watermark_count + usize::from(has_watermark(next)) } else { 0 };
             is_skippable[index] = Self::can_skip([previous, summary, next])
-                && (!has_watermark(summary) || later_watermark_count >= KEPT_WATERMARK_COUNT);
+                && (is_settled || !has_watermark(summary) || later_watermark_count >= KEPT_WATERMARK_COUNT);
         }
         is_skippable
     }
@@ -65,15 +67,17 @@ impl SkippedEntries {
         let receipt = Receipt { sequence: summary.range.sequences.last, received_at: summary.received_at };
         self.sequences.insert(summary.range.sequences);
         self.anchors.extend(&summary.anchors);
-        // A receipt that is not the tightest bound of its own entry is not that of any other.
+        // The receipt is kept only if it is the tightest upper bound of its own entry. Otherwise the tighter bound also
+        // applies to every other entry that the receipt could bound.
         self.receipts.extend((receipt.received_at <= latest).then_some((receipt, summary.last.monotonic_time)));
     }
 }
 
 /// Like [`estimate_times`], for `entries` among which the `skipped` ones lie.
 ///
-/// Which anchor an estimate carries depends on the entry at which two are compared. So each skipped
-/// anchor and receipt gets a placeholder entry, and the bounds equal those of a verifier that has every entry.
+/// The anchor from which an estimate is carried depends on the entry at which two anchors are compared. So each skipped
+/// anchor and receipt gets a placeholder entry. The bounds then equal the bounds that a verifier computes from all
+/// entries.
 pub(crate) fn estimate_times_across<'a>(
     entries: &[ChainEntry],
     anchors: &[Anchor],
@@ -82,9 +86,13 @@ pub(crate) fn estimate_times_across<'a>(
 ) -> Timeline {
     let mut readings = Vec::new();
     for SkippedEntries { anchors, receipts, .. } in skipped {
-        readings.extend(receipts.iter().map(|(it, time)| (it.sequence, *time, Reading::Receipt(it.received_at))));
+        readings.extend(
+            receipts.iter().map(|(receipt, time)| (receipt.sequence, *time, Reading::Receipt(receipt.received_at))),
+        );
         // An anchor entry follows the reply at once, so the reply's time stands for its own.
-        readings.extend(anchors.iter().map(|it| (it.sequence, it.reply_monotonic_time, Reading::Anchor(it))));
+        readings.extend(
+            anchors.iter().map(|anchor| (anchor.sequence, anchor.reply_monotonic_time, Reading::Anchor(anchor))),
+        );
     }
     if readings.is_empty() {
         return estimate_times(entries, anchors, policy);
@@ -118,7 +126,9 @@ pub(crate) fn estimate_times_across<'a>(
     all_anchors.sort_by_key(|anchor| (anchor.index, anchor.monotonic_time, anchor.interval));
     let Timeline { times, mut anomalies } = estimate_times(&all_entries, &all_anchors, policy);
     let count_before = |end: usize| indexes.partition_point(|&index| index < end);
-    anomalies.iter_mut().for_each(|it| it.indexes = count_before(it.indexes.start)..count_before(it.indexes.end));
+    anomalies
+        .iter_mut()
+        .for_each(|anomaly| anomaly.indexes = count_before(anomaly.indexes.start)..count_before(anomaly.indexes.end));
     Timeline { times: indexes.iter().map(|&index| times[index]).collect(), anomalies }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_causality::{ClockPolicy, EntryTime, EventRegion, bound_watermark, estimate_end_times, has_watermark_promise};
+use cbb_causality::{ClockPolicy, EntryTime, EventRegion, estimate_end_times};
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
     DecodedSegment, FormatError, NANOSECONDS_PER_SECOND, NameHash, RecordMetadata, Segment, SequenceRange, SequenceSet,
@@ -11,7 +11,7 @@ use cbb_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::rare_types::find_rare_types;
-use crate::streamed::Page;
+use crate::streamed_entries::Page;
 use crate::{CitedEntry, Selection, SkippedEntries, StreamedEntries, TimeBasis, Window};
 
 /// A page has at most this many stored bytes, unless it is one record.
@@ -26,8 +26,8 @@ const SINGLE_ANCHOR_SPAN_NS: u64 = NANOSECONDS_PER_SECOND as u64;
 pub struct StreamCriteria {
     /// A part of the selected window in which the robot was in the selected site.
     pub window: Window,
-    /// The whole selected window. It can have other stays of the robot, whose entries are needed too.
-    pub selected_window: Window,
+    /// Whether the index shows that a watermark settles the window, and that no loss is declared in it.
+    pub is_settled: bool,
     /// As [`Selection::types`].
     pub types: Vec<String>,
     /// As [`Selection::include_system`].
@@ -72,14 +72,18 @@ impl StreamPlanner {
         records: Vec<RecordMetadata>,
         saved: &SequenceSet,
     ) -> Self {
-        let (times, window) = (estimate_end_times(records.iter().map(|it| &it.summary), policy), criteria.window);
+        let (times, window) =
+            (estimate_end_times(records.iter().map(|record| &record.summary), policy), criteria.window);
         let is_inside = |time: EntryTime| {
             time.basis == TimeBasis::Estimated
                 && window.from < time.interval.earliest
                 && time.interval.latest < window.to
         };
         let (mut candidates, mut end) = (Vec::new(), 0);
-        let is_skippable = SkippedEntries::list_skippable(&Vec::from_iter(records.iter().map(|it| &it.summary)));
+        let is_skippable = SkippedEntries::list_skippable(
+            &Vec::from_iter(records.iter().map(|record| &record.summary)),
+            criteria.is_settled,
+        );
         for (index, [previous, record, _]) in (1..).zip(records.array_windows()) {
             let summary = &record.summary;
             end = end.max(previous.summary.range.sequences.last);
@@ -87,6 +91,8 @@ impl StreamPlanner {
                 && saved.covers(summary.range.sequences)
                 && is_inside(times[index - 1][1])
                 && is_inside(times[index + 1][0])
+                // Deferred payloads are read only for loaded entries, and any entry can become context.
+                && !summary.flags.intersects(SummaryFlags::DEFERRED)
                 && is_skippable[index];
             candidates.extend(is_candidate.then_some(index));
         }
@@ -134,13 +140,17 @@ impl StreamPlanner {
         let mut decoded = DecodedSegment::default();
         for record in records {
             let summary = record.get_summary();
-            let search = self.candidates.binary_search_by_key(&summary.range, |&it| self.records[it].summary.range);
+            let search = self
+                .candidates
+                .binary_search_by_key(&summary.range, |&candidate| self.records[candidate].summary.range);
             let Some(position) = search.ok().filter(|_| !record.is_tombstone()) else {
                 continue;
             };
             decoded.decode_headers(&Segment::parse(record.segment.clone())?)?;
             // A summary lacks an anchor whose node key was unknown at ingest.
-            if decoded.iter_entries().filter(|it| it.event_type == system::ANCHOR).count() != summary.anchors.len() {
+            if decoded.iter_entries().filter(|entry| entry.event_type == system::ANCHOR).count()
+                != summary.anchors.len()
+            {
                 self.candidates.remove(position);
                 continue;
             }
@@ -178,7 +188,7 @@ impl StreamPlanner {
             pages: self
                 .candidates
                 .chunk_by(|left, right| left + 1 == *right)
-                .flat_map(|it| self.list_pages(it))
+                .flat_map(|run| self.list_pages(run))
                 .collect(),
             sequences: SequenceSet::default(),
             bounds: SkippedEntries::default(),
@@ -191,7 +201,7 @@ impl StreamPlanner {
             digest_secret: self.criteria.digest_secret,
             event_types: BTreeSet::new(),
             is_inside,
-            unneeded: if is_inside { self.list_unneeded_entries() } else { SequenceSet::default() },
+
             is_filtered: !self.criteria.types.is_empty(),
         };
         for &index in &self.candidates {
@@ -201,7 +211,9 @@ impl StreamPlanner {
             let Some(contents) = self.contents.remove(&index) else {
                 let unlisted_count = if self.criteria.include_system { 0 } else { summary.anchors.len() };
                 entries.event_count += summary.range.sequences.get_count() as usize - unlisted_count;
-                entries.citations.extend(self.records[index].iter_citation_digests().map(|it| (it.into(), false)));
+                entries
+                    .citations
+                    .extend(self.records[index].iter_citation_digests().map(|digest| (digest.into(), false)));
                 continue;
             };
             entries.event_count += contents.event_count;
@@ -212,39 +224,6 @@ impl StreamPlanner {
         entries.sequences = entries.bounds.sequences.clone();
         entries.citations.sort_unstable();
         Some(entries)
-    }
-
-    /// Returns the regular records beyond the nearest pose on each side of the selected window, except those with an anchor.
-    /// The index has only blocks of records, so it names seconds more than the window needs.
-    fn list_unneeded_entries(&self) -> SequenceSet {
-        let (window, count) = (self.criteria.selected_window, self.records.len());
-        let before = (0..self.times.partition_point(|[_, last]| last.interval.is_before(window))).rev();
-        // A boot with watermarks needs every entry up to one that is after the window.
-        let is_closing = |&index: &usize| {
-            bound_watermark(&self.records[index].summary, self.times[index][0]).is_some_and(|time| time > window.to)
-        };
-        let has_promise = self.records.iter().any(|record| has_watermark_promise(&record.summary));
-        let closing_index = if has_promise { (0..count).find(is_closing).unwrap_or(count) } else { 0 };
-        let first_after = self.times.partition_point(|[first, _]| !first.interval.is_after(window.add_max_delay()));
-        let after = first_after.max(closing_index)..count;
-        let mut unneeded = Vec::new();
-        for side in [Vec::from_iter(before), Vec::from_iter(after)] {
-            let get_summary = |index: usize| &self.records[index].summary;
-            let is_regular = |[inner, outer]: &[usize; 2]| {
-                let (summary, pair) = (get_summary(*outer), [*inner.min(outer), *inner.max(outer)].map(get_summary));
-                SkippedEntries::is_continued_regularly(pair)
-                    && summary.subjects.is_empty()
-                    && !summary.flags.intersects(SummaryFlags::RETAINED)
-                    && !summary.types.contains(&NameHash::new(system::CLOCK))
-                    && !summary.has_type(cbb_format::SourceList::TYPE)
-                    && !cbb_format::loss::is_declared(summary)
-            };
-            let run = &side[..side.len().min(1 + side.array_windows().take_while(|pair| is_regular(pair)).count())];
-            let bracket = run.iter().position(|&index| get_summary(index).bounds.is_some()).unwrap_or(0);
-            let indexes = run.iter().skip(bracket + 1).filter(|&&index| get_summary(index).anchors.is_empty());
-            unneeded.extend(indexes.map(|&index| get_summary(index).range.sequences));
-        }
-        unneeded.into()
     }
 
     /// Divides the consecutive records at `indexes`.

@@ -5,30 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use cbb_causality::{Presence, Window};
 use cbb_format::{ChainId, FindingKind, SourceDescription};
 use cbb_warning::Warning;
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
-use crate::location::serialize_last_poses;
-use crate::{DecodedRobot, EvidenceHeader, FindingRecord, LastPose, Reason, TimeBasis, format_time};
-
-/// One span of the window in which a robot's events may be missing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Incomplete {
-    /// The robot's name.
-    pub robot: String,
-    /// The cause.
-    pub reason: Reason,
-    /// The start of the span.
-    #[serde(serialize_with = "serialize_time")]
-    pub from: i64,
-    /// The end of the span.
-    #[serde(serialize_with = "serialize_time")]
-    pub to: i64,
-    /// The zone of the last known entry before the span.
-    pub last_zone: Option<String>,
-    /// The sources whose events the robot has declared as lost or late in the span.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub sources: BTreeSet<String>,
-}
+use crate::retained::list_unconfirmed_retained;
+use crate::suspension::split_missing_spans;
+use crate::time_format::serialize_time;
+use crate::verdicts::{Incomplete, serialize_last_poses};
+use crate::{DecodedRobot, EvidenceHeader, FindingRecord, LastPose, Reason, Suspension, TimeBasis};
 
 /// The coverage, findings and counts of an answer. All lists of robots are sorted by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -45,8 +28,12 @@ pub struct AnswerSummary {
     pub to: i64,
     /// The robots with an unbroken chain across the window, whether selected or elsewhere.
     pub covered: Vec<String>,
-    /// The missing spans of every other robot that was in the site during the window.
+    /// The missing spans of every other robot that was in the site during the window, except while it was suspended.
     pub incomplete: Vec<Incomplete>,
+    /// The robots that are neither covered nor incomplete, because they lack only the spans of `suspensions`.
+    pub suspended: Vec<String>,
+    /// The spans in which a robot was out of service, with who stated that and when.
+    pub suspensions: Vec<Suspension>,
     /// The findings about these robots.
     pub findings: Vec<FindingRecord>,
     /// The robots whose events are listed.
@@ -67,7 +54,8 @@ pub struct AnswerSummary {
     /// For each covered robot: whether a signed watermark has passed the window. Otherwise the robot has only declared
     /// no loss so far.
     pub coverage_final: BTreeMap<String, bool>,
-    /// For each robot that lists its sources: those of the window. Coverage concerns no others.
+    /// For each robot that lists its sources: the sources that apply to the window. The robot's coverage says nothing
+    /// about any other source.
     pub sources: BTreeMap<String, Vec<SourceDescription>>,
     /// The number of listed events that are not context.
     pub event_count: usize,
@@ -88,14 +76,6 @@ pub struct AnswerSummary {
     pub is_order_confirmed: bool,
     /// Everything that qualifies the answer. [`cbb_warning::is_complete`] decides from this list alone.
     pub warnings: Vec<Warning>,
-}
-
-pub(crate) fn serialize_time<S: Serializer>(time: &i64, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(&format_time(*time))
-}
-
-pub(crate) fn serialize_optional_time<S: Serializer>(time: &Option<i64>, serializer: S) -> Result<S::Ok, S::Error> {
-    time.map(format_time).serialize(serializer)
 }
 
 impl AnswerSummary {
@@ -121,7 +101,12 @@ impl AnswerSummary {
             let location = &coverage.location;
             summary.selected.extend(location.is_selected.then(|| name.clone()));
             summary.last_poses.extend_from_slice(&location.last_poses);
+            let (incomplete, suspensions) = split_missing_spans(robot);
+            let is_suspended = incomplete.is_empty() && !suspensions.is_empty();
+            summary.suspended.extend(is_suspended.then(|| name.clone()));
             match location.presence {
+                // Nothing of the robot is listed, so its location explains nothing.
+                Presence::Unknown if is_suspended && robot.count_window_entries(header) == 0 => {}
                 Presence::Outside(_) if coverage.missing.is_empty() => summary.elsewhere.push(name.clone()),
                 Presence::Unknown => summary.unlocated.push(name.clone()),
                 Presence::Outside(_) | Presence::Inside => {}
@@ -133,9 +118,10 @@ impl AnswerSummary {
             }
             summary.sources.extend((!coverage.sources.is_empty()).then(|| (name.clone(), coverage.sources.clone())));
             summary.findings.extend_from_slice(&coverage.violations);
-            summary.incomplete.extend_from_slice(&coverage.missing);
-            let findings = robot.findings.iter().filter(|it| it.kind != FindingKind::RetainedUnconfirmed);
-            summary.findings.extend(findings.cloned().chain(robot.list_unconfirmed_retained(header)));
+            summary.incomplete.extend(incomplete);
+            summary.suspensions.extend(suspensions);
+            let findings = robot.findings.iter().filter(|finding| finding.kind != FindingKind::RetainedUnconfirmed);
+            summary.findings.extend(findings.cloned().chain(list_unconfirmed_retained(robot, header)));
             summary.findings.extend(list_new_findings(robot, header.selection.window()));
         }
         // A finding about a citation is in the evidence of both of its robots.

@@ -8,37 +8,34 @@ use cbb_spill::SpillVec;
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::skipped::estimate_times_across;
+use crate::succession::get_chain_start;
 use crate::{DecodedRobot, EvidenceHeader};
 
-impl DecodedRobot {
-    /// Sets the timeline of each branch. An earlier chain comes first, since it can bound the start of a later one.
-    pub(crate) fn estimate_branch_times(&mut self, header: &EvidenceHeader) {
-        let mut policy = self.record.get_clock_policy(header);
-        let anchors = collect_anchors(&self.branches, &self.segments, &policy);
-        let mut indexes = Vec::from_iter(0..self.branches.len());
-        indexes.sort_by_key(|&index| self.ordered_chains.iter().position(|it| it.id == self.branches[index].chain));
-        for index in indexes {
-            let branch = &self.branches[index];
-            policy.chain_start = self.get_chain_start(header, branch.chain);
-            let path = branch.parent.map(|_| prepend_ancestors(&self.branches, &anchors, index));
-            let (entries, anchors) =
-                path.as_ref().map_or((&branch.entries, &anchors[index]), |path| (&path.0, &path.1));
-            let estimate = |entries: &[ChainEntry], anchors: &[Anchor]| {
-                let skipped =
-                    self.skipped.iter().filter(|(chain, _)| *chain == branch.chain && branch.parent.is_none());
-                estimate_times_across(entries, anchors, skipped.map(|(_, skipped)| skipped), &policy)
-            };
-            let breaks = Vec::from_iter((1..entries.len()).filter(|&index| {
-                let (previous, entry) = (&entries[index - 1], &entries[index]);
-                !entry.is_linked && self.record.has_break_between(branch.chain, previous.sequence, entry.sequence)
-            }));
-            let mut timeline = estimate(entries, anchors);
-            let mut independent_times = estimate_pieces(entries, anchors, &breaks, &timeline.times, estimate);
-            let ancestor_count = entries.len() - branch.entries.len();
-            independent_times.drain(..if breaks.is_empty() { 0 } else { ancestor_count });
-            remove_ancestors(&mut timeline, ancestor_count);
-            (self.branches[index].timeline, self.branches[index].independent_times) = (timeline, independent_times);
-        }
+/// Sets the timeline of each branch. An earlier chain comes first, since it can bound the start of a later one.
+pub(crate) fn estimate_branch_times(robot: &mut DecodedRobot, header: &EvidenceHeader) {
+    let mut policy = robot.record.get_clock_policy(header);
+    let anchors = collect_anchors(&robot.branches, &robot.segments, &policy);
+    let mut indexes = Vec::from_iter(0..robot.branches.len());
+    indexes.sort_by_key(|&index| robot.ordered_chains.iter().position(|chain| chain.id == robot.branches[index].chain));
+    for index in indexes {
+        let branch = &robot.branches[index];
+        policy.chain_start = get_chain_start(robot, header, branch.chain);
+        let path = branch.parent.map(|_| prepend_ancestors(&robot.branches, &anchors, index));
+        let (entries, anchors) = path.as_ref().map_or((&branch.entries, &anchors[index]), |path| (&path.0, &path.1));
+        let estimate = |entries: &[ChainEntry], anchors: &[Anchor]| {
+            let skipped = robot.skipped.iter().filter(|(chain, _)| *chain == branch.chain && branch.parent.is_none());
+            estimate_times_across(entries, anchors, skipped.map(|(_, skipped)| skipped), &policy)
+        };
+        let breaks = Vec::from_iter((1..entries.len()).filter(|&index| {
+            let (previous, entry) = (&entries[index - 1], &entries[index]);
+            !entry.is_linked && robot.record.has_break_between(branch.chain, previous.sequence, entry.sequence)
+        }));
+        let mut timeline = estimate(entries, anchors);
+        let mut independent_times = estimate_pieces(entries, anchors, &breaks, &timeline.times, estimate);
+        let ancestor_count = entries.len() - branch.entries.len();
+        independent_times.drain(..if breaks.is_empty() { 0 } else { ancestor_count });
+        remove_ancestors(&mut timeline, ancestor_count);
+        (robot.branches[index].timeline, robot.branches[index].independent_times) = (timeline, independent_times);
     }
 }
 

@@ -14,9 +14,15 @@ impl EvidenceHeader {
         let warnings = [
             (!self.is_registry_confirmed).then(Warning::from_unconfirmed_registry),
             (!self.is_fork_absence_confirmed).then(Warning::from_unconfirmed_fork_absence),
+            describe_unreadable_payloads(&self.unreadable_payload_robots),
         ];
         warnings.into_iter().flatten().chain(self.registry_gaps.iter().take(MAX_NAMED_GAPS).map(describe_gap)).collect()
     }
+}
+
+pub(crate) fn describe_unreadable_payloads(robots: &[String]) -> Option<Warning> {
+    let label = "The replicas did not serve the deferred payloads that may be saved of these robots";
+    Warning::from_names(WarningKind::PayloadsUnavailable, label, robots)
 }
 
 fn describe_gap(gap: &RegistryGap) -> Warning {
@@ -34,6 +40,13 @@ pub fn describe_unknown_types(types: &[String]) -> Option<Warning> {
     Warning::from_names(WarningKind::UnknownType, "No stored event has this type", types)
 }
 
+/// Returns the warning about the suspended `robots` of an answer, if there are any.
+pub fn describe_suspended_robots(robots: &[impl AsRef<str>]) -> Option<Warning> {
+    let label =
+        "These robots are not covered, because they were suspended, and only the operator attests that they were off";
+    Warning::from_names(WarningKind::RobotsSuspended, label, robots)
+}
+
 /// Returns the warning of an answer whose `is_order_confirmed` is false.
 pub(crate) fn describe_unconfirmed_order() -> Warning {
     let message = "A logical clock is out of range, so order through omitted events is not guaranteed.";
@@ -47,13 +60,14 @@ pub(crate) fn list_answer_warnings(header: &EvidenceHeader, summary: &AnswerSumm
     if !header.path.is_empty() {
         let message = "This is the proof of a path. It has no window, and covers no robot.";
         warnings.push(Warning::new(WarningKind::PathWithoutCoverage, message));
-    } else if summary.covered.is_empty() && summary.incomplete.is_empty() {
+    } else if summary.covered.is_empty() && summary.incomplete.is_empty() && summary.suspended.is_empty() {
         warnings.push(Warning::from_empty_selection());
     }
     let is_omitted = |robot: &&String| summary.selected.binary_search(robot).is_err();
     let omitted_robots = Vec::from_iter(summary.unlocated.iter().filter(is_omitted));
     let label = "The bundle leaves out these robots, and does not show that they were outside the area";
     warnings.extend(Warning::from_names(WarningKind::UnlocatedRobotsOmitted, label, &omitted_robots));
+    warnings.extend(describe_suspended_robots(&summary.suspended));
     warnings.extend(describe_unknown_types(&summary.unknown_types));
     let label = "Not at this site during the window";
     warnings.extend(Warning::from_names(WarningKind::NotInSite, label, &summary.not_in_site));
@@ -73,7 +87,8 @@ pub(crate) fn list_answer_warnings(header: &EvidenceHeader, summary: &AnswerSumm
 /// sources that stamp their own events.
 fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning> {
     let list_sources = |predicate: fn(&SourceDescription) -> bool| {
-        let sources = summary.sources.iter().flat_map(|(robot, sources)| sources.iter().map(move |it| (robot, it)));
+        let sources =
+            summary.sources.iter().flat_map(|(robot, sources)| sources.iter().map(move |source| (robot, source)));
         Vec::from_iter(sources.filter(|(_, source)| predicate(source)))
     };
     let list_names = |sources: &[(&String, &SourceDescription)]| {
@@ -81,7 +96,8 @@ fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning
     };
     let mut closed_inputs = list_sources(|source| source.guarantee == SourceGuarantee::Closed);
     closed_inputs.retain(|(robot, _)| summary.coverage_final.contains_key(*robot));
-    let mut open_robots = Vec::from_iter(summary.coverage_final.iter().filter(|it| !it.1).map(|it| it.0));
+    let mut open_robots =
+        Vec::from_iter(summary.coverage_final.iter().filter(|finality| !finality.1).map(|finality| finality.0));
     open_robots.retain(|robot| closed_inputs.iter().all(|(other_robot, _)| other_robot != robot));
     let delivering = list_sources(|source| source.guarantee == SourceGuarantee::Delivered);
     let receiving = list_sources(|source| source.time_basis == SourceTimeBasis::Receipt);

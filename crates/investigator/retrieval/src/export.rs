@@ -6,27 +6,45 @@ use cbb_api::query::{BUNDLE_VERSION_HEADER, ExportRequest};
 use cbb_api::{ApiError, Client, Response};
 use cbb_evidence::{BundleVersion, get_preamble};
 use futures::{StreamExt, stream};
+use tokio::sync::Notify;
 
-use crate::plan::{Plan, build_plan_request, read_plan};
+use crate::plan::{Plan, build_plan_request, read_watched_plan};
 
 /// Returns the same response as `POST /v1/export`, with a body that comes from all replicas at once.
 pub async fn start_export(client: &Client, request: &ExportRequest) -> Result<Response, ApiError> {
+    let stall = &Notify::new();
+    let hedge = async {
+        stall.notified().await;
+        client.skip_endpoint();
+        try_export(client, request, None).await
+    };
     // A failure that follows the first frame has no status. Without prefetching, the client handles it as any other.
-    match try_export(client, request, true).await {
+    let result = tokio::select! {
+        biased;
+        result = try_export(client, request, Some(stall)) => result,
+        Ok(Some(response)) = hedge, if client.endpoint_count() > 1 => return Ok(response),
+    };
+    match result {
         Ok(Some(response)) => return Ok(response),
         Ok(None) => {}
         Err(ApiError::Interrupted { .. }) => client.skip_endpoint(),
         Err(error) => return Err(error),
     }
-    let response = client.retry_if_interrupted(|| try_export(client, request, false)).await?;
+    let response = client.retry_if_interrupted(|| try_export(client, request, None)).await?;
     response.ok_or_else(|| crate::create_error(EXPORT_PLAN_PATH, "the plan ends before its list of parts"))
 }
 
-async fn try_export(client: &Client, request: &ExportRequest, prefetch: bool) -> Result<Option<Response>, ApiError> {
-    let request = build_plan_request(EXPORT_PLAN_PATH, request).with_parameter("prefetch", Some(prefetch));
+/// Prefetches parts if there is a `stall` to notify.
+async fn try_export(
+    client: &Client,
+    request: &ExportRequest,
+    stall: Option<&Notify>,
+) -> Result<Option<Response>, ApiError> {
+    let request = build_plan_request(EXPORT_PLAN_PATH, request).with_parameter("prefetch", Some(stall.is_some()));
     let response = client.send_request(&request).await?;
     let create_response = response.prepare_replacement();
-    let Some(Plan { headers, part_sections, own_sections }) = read_plan(client, response).await? else {
+    let plan = read_watched_plan(client, response, stall.unwrap_or(&Notify::new())).await?;
+    let Some(Plan { headers, part_sections, own_sections }) = plan else {
         return Ok(None);
     };
     let version = match headers.get(BUNDLE_VERSION_HEADER) {

@@ -43,8 +43,8 @@ fn is_bundle(path: &Path) -> io::Result<bool> {
     Ok(ProtectedFile::identify(path)? == Some(ProtectedFile::Bundle))
 }
 
-/// A file that is being written. A regular one appears only once it is complete, and a bundle that had its path
-/// is kept under another name.
+/// A file that is being written. A regular file appears at its path only once it is complete. If that path held a
+/// bundle, the old bundle is kept under another name.
 pub struct OutputFile {
     path: PathBuf,
     target: Target,
@@ -94,8 +94,8 @@ impl OutputFile {
         }
     }
 
-    /// Completes the file. A bundle at its path moves to the first free one of `NAME.1.EXTENSION` and so on.
-    /// Returns those paths.
+    /// Completes the file. An existing bundle at the file's path is moved to the first unused name of
+    /// `NAME.1.EXTENSION`, `NAME.2.EXTENSION` and so on. Returns the new paths of the moved bundles.
     pub fn commit(self) -> io::Result<Vec<PathBuf>> {
         let (path, mut kept_paths) = (&self.path, Vec::new());
         let Target::Staged(mut file) = self.target else { return Ok(kept_paths) };
@@ -110,7 +110,8 @@ impl OutputFile {
             let extension = path.extension().unwrap_or_default();
             let mut candidates =
                 (1u64..).map(|number| path.with_extension(number.to_string()).with_added_extension(extension));
-            let kept_path = candidates.find(|it| it.symlink_metadata().is_err()).expect("the numbers do not end");
+            let kept_path =
+                candidates.find(|candidate| candidate.symlink_metadata().is_err()).expect("the numbers do not end");
             // Creating the name first keeps a concurrent export from choosing it too.
             File::create_new(&kept_path)?;
             std::fs::rename(path, &kept_path)?;

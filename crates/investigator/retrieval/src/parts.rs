@@ -6,27 +6,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_api::parts::{FrameReader, Part, PartList, create_part_request};
+use cbb_api::progress::StallTimer;
 use cbb_api::{ApiError, Client, ErrorCode};
 use futures::future::RemoteHandle;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
-
-use crate::plan::Sections;
 
 /// The most parts, and about the most of their bytes, that are being received or wait for an earlier one. A large
 /// cluster has many small parts, each on a new connection, and every further round of them costs several round trips.
 const MAX_OPEN_PARTS: usize = 96;
 const MAX_OPEN_BYTES: usize = 128 << 20;
-/// One connection does not fill a link, and a replica reads one part while it sends another.
-const PARTS_PER_REPLICA: usize = 3;
-/// A part is late after this long, plus [`LATE_FACTOR`] times the duration of the last one that ended.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
-const LATE_FACTOR: u32 = 3;
-/// A stalled part moves to another node when a health check takes this long. A full link delays
-/// health checks too, so the timeout doubles with each failure of the part.
-const FIRST_HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_TIMEOUT_DOUBLINGS: usize = 5;
+/// One connection does not fill a link, and a replica reads one part while it sends another. So each replica
+/// sends this many MiB at once, which are three of the largest parts.
+const MIB_PER_REPLICA: usize = 18;
+/// The shortest time for which a part runs before it can be late, and over which the rate of all parts is measured.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
 const MAX_RATE_LIMIT_RETRIES: usize = 60;
 
@@ -39,6 +35,15 @@ pub(crate) fn start_task<F: Future<Output: Send> + Send + 'static>(future: F) ->
     handle
 }
 
+/// The transfers of one plan that have started and ended.
+#[derive(Clone, Copy, Default)]
+struct TransferCounts {
+    first_started_at: Option<Instant>,
+    started_count: usize,
+    ended_count: usize,
+    last_duration: Duration,
+}
+
 /// The transfers of one plan.
 pub(crate) struct PartFetcher {
     client: Client,
@@ -46,12 +51,20 @@ pub(crate) struct PartFetcher {
     prefetched: BTreeMap<Bytes, Transfer>,
     /// By the URL of a part's first replica.
     slots: BTreeMap<Option<String>, Arc<Semaphore>>,
-    last_duration: watch::Sender<Option<Duration>>,
+    counts: watch::Sender<TransferCounts>,
+    /// All parts share it, because on a full link some of them wait while others advance.
+    stall_timer: Arc<StallTimer>,
 }
 
 impl PartFetcher {
     pub(crate) fn new(client: Client) -> Self {
-        Self { client, prefetched: BTreeMap::new(), slots: BTreeMap::new(), last_duration: watch::Sender::new(None) }
+        Self {
+            client,
+            prefetched: BTreeMap::new(),
+            slots: BTreeMap::new(),
+            counts: watch::Sender::default(),
+            stall_timer: Arc::default(),
+        }
     }
 
     /// Starts fetching the first parts of `list`, which the plan will probably name.
@@ -67,6 +80,7 @@ impl PartFetcher {
     pub(crate) fn stream_sections(mut self, PartList { node_url, parts }: PartList) -> Sections {
         let open_count = count_open_parts(&parts);
         self.prefetched.retain(|ticket, _| parts.iter().take(open_count).any(|part| part.ticket == ticket));
+        tracing::debug!(part_count = parts.len(), prefetched_count = self.prefetched.len(), "the plan lists its parts");
         let start = move |part: Part| match self.prefetched.remove(&part.ticket) {
             Some(transfer) => transfer,
             None => self.start_transfer(part, &node_url),
@@ -78,20 +92,36 @@ impl PartFetcher {
     fn start_transfer(&mut self, part: Part, node_url: &str) -> Transfer {
         let first = self.client.with_leading_endpoints(&part.urls, node_url);
         let slots =
-            self.slots.entry(part.urls.first().cloned()).or_insert_with(|| Semaphore::new(PARTS_PER_REPLICA).into());
-        let (slots, last_duration) = (slots.clone(), self.last_duration.clone());
+            self.slots.entry(part.urls.first().cloned()).or_insert_with(|| Semaphore::new(MIB_PER_REPLICA).into());
+        let (slots, counts, timer) = (slots.clone(), self.counts.clone(), self.stall_timer.clone());
         start_task(async move {
-            let (_slot, started_at) = (slots.acquire().await, Instant::now());
+            let cost_mib = part.byte_count.div_ceil(1 << 20).clamp(1, MIB_PER_REPLICA / 3);
+            let (_slot, started_at) = (slots.acquire_many(cost_mib as u32).await, Instant::now());
+            counts.send_modify(|counts| {
+                counts.first_started_at.get_or_insert(started_at);
+                counts.started_count += 1;
+            });
+            let fetch_from = async |client: &Client, is_hedge: bool| {
+                let attempt_started_at = Instant::now();
+                let sections = fetch_part(client, &part, &timer).await?;
+                let (duration, elapsed) = (attempt_started_at.elapsed(), started_at.elapsed());
+                tracing::debug!(part.byte_count, url = part.urls.first(), is_hedge, ?elapsed, "a part has arrived");
+                counts.send_modify(|counts| {
+                    (counts.ended_count, counts.last_duration) = (counts.ended_count + 1, duration)
+                });
+                Ok(sections)
+            };
             let hedge = async {
-                wait_until_late(started_at, last_duration.subscribe()).await;
-                fetch_part(&first.with_preferred_endpoint(1), &part).await
+                tokio::select! {
+                    biased;
+                    () = wait_until_late(started_at, counts.subscribe(), || timer.get_received_bytes()) => {}
+                    () = timer.wait_for_stall() => {}
+                }
+                fetch_from(&first.with_preferred_endpoint(1), true).await
             };
             tokio::select! {
                 biased;
-                result = fetch_part(&first, &part) => {
-                    last_duration.send_replace(Some(started_at.elapsed()));
-                    result
-                }
+                result = fetch_from(&first, false) => result,
                 Ok(sections) = hedge, if first.endpoint_count() > 1 => Ok(sections),
             }
         })
@@ -103,23 +133,32 @@ fn count_open_parts(parts: &[Part]) -> usize {
     (MAX_OPEN_BYTES / largest_bytes).clamp(1, MAX_OPEN_PARTS)
 }
 
-/// Waits until a part that began at `started_at` has taken much longer than another. On a slow link, none does.
-async fn wait_until_late(started_at: Instant, mut last_duration: watch::Receiver<Option<Duration>>) {
+/// Waits until a part that began at `started_at` has outlasted others, and all parts together get less than half of their
+/// mean rate. The link then has room for a second copy. A slow link stays full, so no part on it is late.
+async fn wait_until_late(
+    started_at: Instant,
+    mut counts: watch::Receiver<TransferCounts>,
+    get_received_bytes: impl Fn() -> usize,
+) {
     loop {
-        let duration = last_duration.wait_for(Option::is_some).await.ok().and_then(|duration| *duration);
-        let deadline = started_at + MIN_HEDGE_DELAY + duration.unwrap_or_default() * LATE_FACTOR;
-        if Instant::now() >= deadline {
+        let has_enough_ends = |counts: &TransferCounts| 2 * counts.ended_count >= counts.started_count;
+        let TransferCounts { first_started_at, last_duration, .. } =
+            *counts.wait_for(has_enough_ends).await.expect("the transfer has a sender");
+        tokio::time::sleep_until(started_at + last_duration.max(MIN_HEDGE_DELAY)).await;
+        let (earlier_bytes, period) = (get_received_bytes(), MIN_HEDGE_DELAY.max(last_duration / 4));
+        let mean_rate = earlier_bytes as f64 / first_started_at.unwrap_or(started_at).elapsed().as_secs_f64();
+        tokio::time::sleep(period).await;
+        if (get_received_bytes() - earlier_bytes) as f64 / period.as_secs_f64() <= mean_rate / 2.0 {
             return;
         }
-        tokio::time::sleep_until(deadline).await;
     }
 }
 
 /// Returns the sections of `part`, from whichever node serves them.
-async fn fetch_part(client: &Client, part: &Part) -> Result<Vec<Bytes>, ApiError> {
+async fn fetch_part(client: &Client, part: &Part, timer: &Arc<StallTimer>) -> Result<Vec<Bytes>, ApiError> {
     let mut retry_count = 0;
     loop {
-        let error = match try_fetch_part(client, part, retry_count).await {
+        let error = match try_fetch_part(client, part, timer).await {
             Ok(sections) => return Ok(sections),
             Err(error) => error,
         };
@@ -130,7 +169,7 @@ async fn fetch_part(client: &Client, part: &Part) -> Result<Vec<Bytes>, ApiError
             // The client has already tried every node before it reports that they are unavailable or unreachable.
             Some(_) => 0,
             None if matches!(error, ApiError::Unreachable { .. }) => 0,
-            None => client.endpoint_count() + MAX_TIMEOUT_DOUBLINGS,
+            None => client.endpoint_count(),
         };
         if retry_count >= max_retries {
             return Err(error);
@@ -144,13 +183,53 @@ async fn fetch_part(client: &Client, part: &Part) -> Result<Vec<Bytes>, ApiError
     }
 }
 
-async fn try_fetch_part(client: &Client, part: &Part, retry_count: usize) -> Result<Vec<Bytes>, ApiError> {
-    let response = client.send_request(&create_part_request(part.ticket.clone())).await?;
-    let timeout = FIRST_HEALTH_TIMEOUT * (1 << retry_count.min(MAX_TIMEOUT_DOUBLINGS));
-    let (mut reader, mut sections) = (FrameReader::new(response.with_health_timeout(timeout)), Vec::new());
+async fn try_fetch_part(client: &Client, part: &Part, timer: &Arc<StallTimer>) -> Result<Vec<Bytes>, ApiError> {
+    let (request, started_at) = (create_part_request(part.ticket.clone()), Instant::now());
+    // Until its response starts, the client watches the request itself.
+    let hold_timer = async {
+        loop {
+            timer.reset();
+            tokio::time::sleep(MIN_HEDGE_DELAY).await;
+        }
+    };
+    let response = tokio::select! {
+        biased;
+        response = client.send_request(&request) => response?,
+        never = hold_timer => never,
+    };
+    tracing::debug!(endpoint = response.endpoint(), elapsed = ?started_at.elapsed(), "a part has begun");
+    let (mut reader, mut sections) = (FrameReader::with_timer(response, timer.clone()), Vec::new());
     while sections.len() < part.section_count {
         sections.push(reader.read_frame().await?.1);
     }
     reader.finish().await;
     Ok(sections)
+}
+
+pub(crate) type Sections = BoxStream<'static, Result<Bytes, ApiError>>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns when a part is late, if `ended_count` of ten parts end after 400 ms, and the rate then becomes `percent` of the earlier one.
+    async fn find_hedge_time(ended_count: usize, percent: usize) -> Option<u128> {
+        let (started_at, last_duration) = (Instant::now(), Duration::from_millis(400));
+        let counts =
+            TransferCounts { first_started_at: Some(started_at), started_count: 10, ended_count, last_duration };
+        let get_received_bytes = || {
+            let elapsed_ms = started_at.elapsed().as_millis() as usize;
+            100 * elapsed_ms.min(400) + percent * elapsed_ms.saturating_sub(400)
+        };
+        let sender = watch::Sender::new(counts);
+        let wait = wait_until_late(started_at, sender.subscribe(), get_received_bytes);
+        tokio::time::timeout(Duration::from_secs(60), wait).await.ok().map(|()| started_at.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn part_is_late_only_after_half_of_the_others_and_on_a_link_with_room() {
+        assert_eq!(find_hedge_time(9, 10).await, Some(500));
+        assert_eq!(find_hedge_time(9, 90).await, None);
+        assert_eq!(find_hedge_time(4, 0).await, None);
+    }
 }

@@ -1,24 +1,20 @@
 //! Reads a plan, and starts fetching its parts as soon as it names them.
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use cbb_api::degradation::Degradation;
 use cbb_api::parts::{Frame, FrameReader};
+use cbb_api::progress::{StallTimer, parse_header_fields};
 use cbb_api::{ApiError, Client, HeaderMap, Request, Response};
 use cbb_evidence::BundleVersion;
-use futures::stream::{self, BoxStream};
+use futures::stream::{self};
 use futures::{StreamExt, TryStreamExt};
+use tokio::sync::Notify;
 
-use crate::parts::{PartFetcher, start_task};
+use crate::parts::{PartFetcher, Sections, start_task};
 
 /// This much of the plan's own sections is received while the parts are.
 const READ_AHEAD_BYTES: usize = 16 << 20;
-
-/// While the node evaluates after a prefetch frame, a health check this slow moves the request to another.
-const HEALTH_TIMEOUT: Duration = Duration::from_millis(400);
-
-pub(crate) type Sections = BoxStream<'static, Result<Bytes, ApiError>>;
 
 /// A plan whose evaluation has ended.
 pub(crate) struct Plan {
@@ -37,16 +33,37 @@ pub fn build_plan_request(path: &str, body: &impl serde::Serialize) -> Request {
 
 /// Returns `None` if the node failed or was cut off after it had started `response`.
 pub(crate) async fn read_plan(client: &Client, response: Response) -> Result<Option<Plan>, ApiError> {
+    read_watched_plan(client, response, &Notify::new()).await
+}
+
+/// Like [`read_plan`], and notifies `stall` if the evaluation after a prefetch frame stalls.
+pub(crate) async fn read_watched_plan(
+    client: &Client,
+    response: Response,
+    stall: &Notify,
+) -> Result<Option<Plan>, ApiError> {
     let (mut headers, mut fetcher) = (response.headers().clone(), PartFetcher::new(client.clone()));
-    let mut reader = FrameReader::new(response);
+    let timer = Arc::<StallTimer>::default();
+    let mut reader = FrameReader::with_timer(response, timer.clone());
     let mut frame = reader.read_frame().await?.0;
     if let Frame::Prefetch(list) = frame {
+        tracing::debug!(part_count = list.parts.len(), "the plan lists parts to prefetch");
         fetcher.prefetch_parts(list);
-        let Frame::Headers(fields) = reader.read_frame_while_healthy(HEALTH_TIMEOUT).await?.0 else {
+        let report_stalls = async {
+            loop {
+                timer.wait_for_stall().await;
+                stall.notify_one();
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = reader.read_frame() => result,
+            never = report_stalls => never,
+        };
+        let Frame::Headers(fields) = result?.0 else {
             return Ok(None);
         };
-        let parse_field = |(name, value): (String, Bytes)| Some((name.parse().ok()?, value[..].try_into().ok()?));
-        headers = fields.into_iter().filter_map(parse_field).collect();
+        headers = parse_header_fields(fields);
         if Degradation::from_headers(&headers).is_some() {
             return Ok(None);
         }
@@ -73,6 +90,7 @@ fn read_own_sections(reader: FrameReader) -> Sections {
         }
     };
     let (sender, receiver) = tokio::sync::mpsc::unbounded_channel();
+    let started_at = tokio::time::Instant::now();
     let rest = start_task(async move {
         let (mut sections, mut byte_count) = (stream::try_unfold(Some(reader), read_next).boxed().fuse(), 0);
         while byte_count < READ_AHEAD_BYTES
@@ -82,6 +100,7 @@ fn read_own_sections(reader: FrameReader) -> Sections {
             // The task ends when the receiver is dropped.
             let _ = sender.send(section);
         }
+        tracing::debug!(byte_count, elapsed = ?started_at.elapsed(), "the plan's own sections have arrived");
         Ok::<_, ApiError>(sections)
     });
     let first = stream::unfold(receiver, |mut receiver| async { Some((Ok(receiver.recv().await?), receiver)) });

@@ -1,7 +1,7 @@
 //! An answer's edges, and the instant at which a figure draws each entry.
 //!
 //! Entries are read chain by chain, which is their order in memory, and each citation is resolved
-//! once. Passes in causal order touch only the compact tables. See `journal/workbench.md`.
+//! once. Passes in causal order touch only the compact tables. See `journal/decisions/workbench.md`.
 
 use std::ops::{Index, IndexMut, Range};
 

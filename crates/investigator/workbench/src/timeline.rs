@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use cbb_convert::detect_image_format;
 use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, SchemaIndex, TimeBasis, format_time};
 use cbb_format::{ChainId, ChannelSchema};
 use cbb_spill::SpillVec;
@@ -21,6 +22,8 @@ const ALIGNMENT: usize = 8;
 const NO_EVENT: u32 = u32::MAX;
 /// The `schema` of an event whose schema is unknown.
 const NO_SCHEMA: u32 = u32::MAX;
+/// A bound on the payloads that are decompressed to find the types of images.
+const MAX_PROBED_TYPE_COUNT: usize = 256;
 /// Less than a nanosecond, so that `time` still increases along every edge.
 const TIME_STEP_MS: f64 = 1.0 / (1 << 20) as f64;
 /// Less than a microsecond.
@@ -34,6 +37,8 @@ struct Header<'a> {
     /// The instant from which the `time` column counts.
     origin: String,
     types: IndexSet<&'a str>,
+    /// The types whose first payload is an image file, or is deferred.
+    sensor_types: Vec<&'a str>,
     time_bases: Vec<TimeBasis>,
     #[serde(rename = "lanes")]
     tracks: Vec<Track<'a>>,
@@ -106,9 +111,12 @@ fn round_ms(time_ms: f64, step_ms: f64) -> f64 {
 }
 
 impl Columns {
-    fn push_event(&mut self, event: &Event<'_>, type_index: usize, time: i64, origin: i64) {
+    fn push_event(&mut self, event: &Event<'_>, type_index: usize, time: i64, (origin, site): (i64, &str)) {
         let (header, interval) = (event.header(), event.interval());
-        if let Some(pose) = header.pose {
+        // The pose of an event that is cited from another site belongs to that site's map.
+        let list_sites = || event.robot_record().iter_sites(interval);
+        let is_on_map = || list_sites().next().is_none() || list_sites().any(|name| name == site);
+        if let Some(pose) = header.pose.filter(|_| is_on_map()) {
             self.pose_event.extend_from_slice(&(self.flags.len() as u32).to_le_bytes());
             self.pose.extend_from_slice(<[f64; 3]>::from(pose.to_metres()).map(f64::to_le_bytes).as_flattened());
         }
@@ -170,16 +178,25 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
     let first_step = answer.events().next().filter(|_| !answer.get_header().path.is_empty());
     let origin = first_step.map_or(answer.get_summary().from, |event| graph.get_time(event.id()));
 
+    let site = &answer.get_header().selection.site;
     let (mut columns, mut types, mut time_bases) = (Columns::default(), IndexSet::new(), Vec::new());
     let schemas = collect_schemas(&graph)?;
     let schema_index = (!schemas.indexes.is_empty()).then(|| SchemaIndex::new(answer));
+    let (mut sensor_types, mut payloads) = (Vec::new(), answer.payload_reader());
     for ids in tracks.values() {
         if let Some(cause) = find_branch_point(&graph, &indexes, ids[0]) {
             columns.push_edge(cause, indexes[ids[0]], EdgeKind::Branch);
         }
         for &id in ids {
             let event = answer.get_event_by_id(id);
-            columns.push_event(&event, types.insert_full(event.event_type()).0, graph.get_time(id), origin);
+            let (type_index, is_new_type) = types.insert_full(event.event_type());
+            if is_new_type
+                && type_index < MAX_PROBED_TYPE_COUNT
+                && (event.header().flags.deferred || payloads.read(&event)?.and_then(detect_image_format).is_some())
+            {
+                sensor_types.push(event.event_type());
+            }
+            columns.push_event(&event, type_index, graph.get_time(id), (origin, site));
             if let Some(schema_index) = &schema_index {
                 let schema = schema_index.find_entry(answer, &event).and_then(|entry| schemas.indexes.get(&entry));
                 columns.schema.extend_from_slice(&schema.unwrap_or(&NO_SCHEMA).to_le_bytes());
@@ -209,9 +226,10 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Bytes
         caveats: answer.get_summary().warnings.iter().map(|warning| &*warning.message).collect(),
         origin: format_time(origin),
         types,
+        sensor_types,
         time_bases,
         tracks: tracks.collect(),
-        key_events: suggest_key_events(&graph).iter().map(|event| indexes[event.id()]).collect(),
+        key_events: suggest_key_events(&graph, None).1.iter().map(|event| indexes[event.id()]).collect(),
         schemas,
         byte_delta: is_byte_delta,
         columns: columns.iter().map(|(name, _, bytes)| (*name, bytes.len())).collect(),

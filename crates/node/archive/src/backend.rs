@@ -1,6 +1,7 @@
 //! Where objects are kept.
 
 mod mounts;
+mod transport;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -8,40 +9,18 @@ use std::time::Duration;
 
 use cbb_platform::{FileSystem, SystemFileSystem};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::client::HttpClient;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::{ObjectStore, RetryConfig};
 
+use self::transport::Transport;
 use crate::ArchiveError;
 use crate::direct_upload::get_temporary_path;
+use crate::s3_options::{MAX_RETRIES, S3Options, ServerSideEncryption};
 use crate::versions::VersionLister;
 
-/// The library's default of 30 s would fail the upload of one object below 25 Mbit/s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
-pub(crate) const MAX_RETRIES: usize = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// How the bucket encrypts new objects.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum ServerSideEncryption {
-    /// SSE-S3: with keys that the store manages.
-    Aes256,
-    /// SSE-KMS: with this key id.
-    Kms(String),
-}
-
-/// An S3-compatible bucket. Credentials are always explicit, so no metadata service is ever asked.
-#[derive(Clone, Default)]
-pub struct S3Options {
-    /// The service's URL, unless it is Amazon S3. Plain HTTP is used only if the URL says so.
-    pub endpoint: Option<String>,
-    pub region: String,
-    pub bucket: String,
-    pub access_key_id: String,
-    pub secret_access_key: String,
-    /// Without it, the bucket's default applies.
-    pub encryption: Option<ServerSideEncryption>,
-}
 
 /// An object store, and whether all nodes use the same one.
 #[derive(Debug, Clone)]
@@ -90,15 +69,13 @@ impl Backend {
 
     /// Uses a bucket. No request is sent yet.
     pub fn new_s3(options: &S3Options, prefix: &str) -> Result<Self, ArchiveError> {
-        let is_plain_http = (options.endpoint.as_ref()).is_some_and(|url| url.starts_with("http://"));
-        let client = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(is_plain_http);
-        let versions = VersionLister::new(options, &client, prefix)?;
+        let transport = Transport(options.http_client.clone());
+        let versions = VersionLister::new(options, HttpClient::new(transport.clone()), prefix)?;
         let mut builder = AmazonS3Builder::new()
-            .with_client_options(client)
+            .with_http_connector(transport)
             .with_region(&options.region)
             .with_bucket_name(&options.bucket)
-            .with_access_key_id(&options.access_key_id)
-            .with_secret_access_key(&options.secret_access_key)
+            .with_credentials(options.credentials.clone())
             // A bucket with a default object lock refuses uploads without a checksum.
             .with_checksum_algorithm(Checksum::SHA256)
             // Not every compatible store has the bulk call.

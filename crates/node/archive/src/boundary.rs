@@ -23,8 +23,7 @@ pub(crate) fn split_last_entry(record: &StoredRecord, digest_secret: u64) -> Res
         decoded.decode(&segment)?;
         let mut summary = Summary::extract(original.stream, &segment, &decoded, original.received_at, |_| true);
         summary.anchors.retain(|anchor| original.anchors.contains(anchor));
-        let is_redacted = decoded.iter_entries().any(|entry| entry.payload.get_bytes().is_none());
-        summary.flags.insert_if(is_redacted, cbb_format::SummaryFlags::REDACTED);
+        summary.flags.insert_if(decoded.has_redaction(), cbb_format::SummaryFlags::REDACTED);
         Ok::<_, FormatError>(StoredRecord::new(summary, &segment, &decoded, digest_secret))
     };
     Ok([finish(earlier)?, finish(last)?])

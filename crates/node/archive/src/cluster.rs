@@ -1,6 +1,6 @@
 //! What the archive needs to know of the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -8,7 +8,7 @@ use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
 
-use crate::{ArchiveError, ExpiryCounts, RetentionPlan, StreamSequences};
+use crate::{ArchiveError, ExpiryCounts, RetentionPlan};
 
 /// A leaf of the transparency log.
 #[derive(Debug, Clone, Copy)]
@@ -88,6 +88,11 @@ pub trait Cluster: Send + Sync {
     /// Returns a plan with the holds and without a rule, or nothing if nothing has expired or this node must not rewrite now.
     async fn plan_rewrite(&self) -> Result<Option<RetentionPlan>, String>;
 
+    /// Returns `plan` with what the cases and triggers need that it lacks, unless it lacks nothing.
+    async fn update_plan(&self, _plan: &Arc<RetentionPlan>) -> Result<Option<Arc<RetentionPlan>>, String> {
+        Ok(None)
+    }
+
     /// Returns the committed expiry set.
     fn get_expiry_set(&self) -> ExpirySet;
 
@@ -96,7 +101,7 @@ pub trait Cluster: Send + Sync {
         false
     }
 
-    /// Commits `changes` to the expiry set. It must fail if a rule or hold has changed since `plan`.
+    /// Commits `changes` to the expiry set. It must fail if a rule, a hold or `case_version` has changed since `plan`.
     async fn extend_expiry_set(&self, plan: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String>;
 
     /// Returns the leaves of the transparency log that overlap `sequences`. The search starts at `time`.
@@ -128,3 +133,6 @@ pub trait Cluster: Send + Sync {
     /// Like `report_damage`, but waits for the finding's writes. It must precede a repair, which removes the evidence.
     async fn record_damage(&self, report: DamageReport);
 }
+
+/// Sequences by stream.
+pub type StreamSequences = BTreeMap<StreamKey, SequenceSet>;

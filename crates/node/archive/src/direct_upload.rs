@@ -1,5 +1,5 @@
 //! Writes a file of an archive directory without the page cache. That saves filling the cache with bytes that
-//! nobody reads soon, and the read-back checks what the disk has (`journal/archive-speed.md`).
+//! nobody reads soon, and the read-back checks what the disk has (`journal/decisions/archive-speed.md`).
 
 use std::fs::File;
 use std::io;

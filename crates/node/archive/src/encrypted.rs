@@ -12,6 +12,7 @@ use crate::{ArchiveError, Backend};
 
 /// The version of an object whose contents have had only one format.
 const FIRST_VERSION: u8 = 2;
+const MIRROR_ID: u64 = 0;
 
 /// Returns the associated data of an object. Later versions authenticate their number too.
 fn create_aad(path: &str, version: u8) -> Aad<Vec<u8>> {
@@ -38,6 +39,19 @@ impl EncryptedObjects {
         let key = Arc::new(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("a digest has 32 bytes")));
         let is_shared = backend.is_shared();
         is_shared.then(|| Self { platform, objects: Objects::new(backend, get_archive_id, Default::default()), key })
+    }
+
+    /// Like [`Self::new`], for a second store. No cluster adopts that, so its marker has a fixed id.
+    pub fn new_mirror(platform: Platform, backend: Backend, secret: &[u8; 32]) -> Option<Self> {
+        Self::new(platform, backend, secret, || Some(MIRROR_ID))
+    }
+
+    /// Writes the marker of a mirror, unless the store has it.
+    pub async fn create_identity_marker(&self) -> Result<(), ArchiveError> {
+        match self.objects.check_location().await {
+            Err(ArchiveError::Identity(_)) => self.objects.write_identity_marker(MIRROR_ID).await,
+            result => result,
+        }
     }
 
     /// Writes `contents` to `path` and reads it back. Returns the size of the object.

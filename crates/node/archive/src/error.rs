@@ -31,6 +31,19 @@ pub enum ArchiveError {
     Store(#[from] StoreError),
 }
 
+/// What stores say if they lack space, in lower case: `ENOSPC`, `EDQUOT`, HTTP status 507, and the S3 error codes of Ceph
+/// and MinIO. `object_store` gives the status and the code only as text.
+const FULL_STORE_MESSAGES: [&str; 4] =
+    ["no space left on device", "quota exceeded", "insufficient storage", "quotaexceeded"];
+
+impl ArchiveError {
+    /// Whether an upload has failed because the store is full or over its quota.
+    pub(crate) fn is_store_full(&self) -> bool {
+        let Self::Request { operation: "upload", reason, .. } = self else { return false };
+        FULL_STORE_MESSAGES.iter().any(|message| reason.to_lowercase().contains(message))
+    }
+}
+
 impl From<ArchiveError> for StoreError {
     fn from(error: ArchiveError) -> Self {
         match error {

@@ -4,6 +4,20 @@
 //! a catalogue entry. Every replica imports the catalogue into its [`cbb_storage::Store`], which
 //! makes the local copies garbage. Retention rewrites extents in the same way. Without a shared
 //! archive, each node does all of this for itself on its own disk. `docs/storage.md` has the details.
+//!
+//! [`Archive::start`] assembles the components. Each owns its locks, and calls only those above it in this list:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `local_node`, `watchdog` | The store, the objects and the cluster, and the detection of stalls |
+//! | `repair`, `identity` | Parity and repairs of single objects, and the archive's id |
+//! | `catalog`, `orphans`, `catalog_repair` | Catalogue entries, upload markers, and their comparison with the objects |
+//! | `loss_detection`, `import`, `garbage` | Which extents the index has, and which objects nothing refers to |
+//! | `holds`, `withheld`, `seeds`, `proof_sequences` | What retention must keep |
+//! | `pass_planner`, `unit_reader`, `decision`, `writer` | A pass over one shard |
+//! | `partial_losses`, `losses`, `scrub` | Verification, and giving up what is destroyed |
+//! | `pass_executor`, `full_store`, `pass_runner` | A pass over all shards |
+//! | `schedule`, `follower`, `cold_tier` | The periodic tasks, and the calls of the store |
 
 mod archive;
 mod backend;
@@ -12,41 +26,58 @@ mod catalog;
 mod catalog_repair;
 mod cluster;
 mod codec;
+mod cold_tier;
 mod decision;
 mod direct_upload;
 mod encrypted;
 mod envelope;
 mod error;
 mod follower;
+mod full_store;
 mod garbage;
 mod holds;
 mod identity;
+mod import;
+mod local_node;
+mod loss_detection;
 mod losses;
 mod objects;
+mod options;
 mod orphans;
 mod parity;
 mod partial_losses;
 mod pass;
+mod pass_executor;
+mod pass_planner;
+mod pass_runner;
+mod plain_objects;
+mod proof_sequences;
 mod read_only_tier;
 mod receipts;
 mod repair;
 mod retention;
+mod s3_options;
 mod salts;
+mod schedule;
 mod scrub;
 mod seeds;
 mod stalled_objects;
+mod stats;
 mod unit_reader;
 mod versions;
 mod watchdog;
 mod withheld;
 mod writer;
 
-pub use archive::{Archive, ArchiveOptions, ArchiveStats, PassReport};
-pub use backend::{Backend, S3Options, ServerSideEncryption};
-pub use cluster::{Cluster, ExpiryBatch, LogLeaf, ShardView};
+pub use archive::Archive;
+pub use backend::Backend;
+pub use cluster::{Cluster, ExpiryBatch, LogLeaf, ShardView, StreamSequences};
 pub use codec::BlockCodec;
 pub use encrypted::EncryptedObjects;
 pub use error::ArchiveError;
-pub use losses::StreamSequences;
+pub use options::ArchiveOptions;
+pub use plain_objects::PlainObjects;
 pub use read_only_tier::attach_read_only_tier;
-pub use retention::{ExpiryCounts, RetentionPlan};
+pub use retention::{ExpiryCounts, PlannedHold, RetentionPlan, SiteRule};
+pub use s3_options::{S3Options, ServerSideEncryption};
+pub use stats::{ArchiveStats, PassReport};

@@ -2,8 +2,7 @@
 
 mod links;
 
-use std::collections::BTreeMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NANOSECONDS_PER_SECOND, ShardId, Timestamp};
-use cbb_storage::cold::{Chunks, ColdError, ObjectName};
+use cbb_storage::cold::{Chunks, ColdError, Extent, ExtentId, ObjectName};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
@@ -22,7 +21,6 @@ use tokio::time::Instant;
 
 use self::links::ObjectLinks;
 use crate::direct_upload::upload_directly;
-use crate::identity::get_marker_path;
 use crate::stalled_objects::StalledObjects;
 use crate::versions::VersionListing;
 use crate::{ArchiveError, Backend};
@@ -46,6 +44,8 @@ const VERSION_LISTING_DENIED: &str = "the credentials lack the permission `ListB
 
 /// The prefix of all objects with records.
 pub(crate) const OBJECTS_PREFIX: &str = "objects";
+
+pub(crate) const IDENTITY_PREFIX: &str = "identity";
 
 pub(crate) fn get_shard_prefix(shard: ShardId) -> String {
     format!("{OBJECTS_PREFIX}/{shard}")
@@ -219,7 +219,7 @@ impl Objects {
     }
 
     /// Like [`Objects::check_location`], and also fails for a shared archive that the cluster has not adopted.
-    async fn check_write_access(&self) -> Result<(), ArchiveError> {
+    pub async fn check_write_access(&self) -> Result<(), ArchiveError> {
         if self.backend.is_shared() && (self.get_archive_id)().is_none() {
             return Err(ArchiveError::Unconfirmed("the nodes have not confirmed it".into()));
         }
@@ -432,14 +432,28 @@ impl Objects {
     pub async fn list_noncurrent_paths(&self, prefix: &str, start: Option<&str>) -> Result<Vec<String>, ArchiveError> {
         let start = start.map(|start| format!("{prefix}/{start}"));
         let versions = self.list_versions(&format!("{prefix}/"), start.as_deref()).await?;
-        Ok(versions.into_iter().flat_map(|it| it.noncurrent).map(|version| version.path).collect())
+        Ok(versions.into_iter().flat_map(|version| version.noncurrent).map(|version| version.path).collect())
+    }
+
+    /// Returns the number of noncurrent versions below `prefix`, unless the store refuses to list them.
+    pub async fn count_noncurrent_versions(&self, prefix: &str) -> Result<Option<usize>, ArchiveError> {
+        let Some(listing) = self.list_versions(&format!("{prefix}/"), None).await? else { return Ok(None) };
+        // A bucket without versioning lists each current object with the id `null`.
+        let is_current =
+            |name: &&ObjectName| name.version.as_deref() == Some("null") && listing.current.contains_key(&name.path);
+        Ok(Some(listing.noncurrent.iter().filter(|version| !is_current(version)).count()))
+    }
+
+    /// Whether the archive's marker has a version.
+    pub async fn is_versioned(&self) -> Result<bool, ArchiveError> {
+        let Some(path) = (self.get_archive_id)().map(get_marker_path) else { return Ok(false) };
+        Ok(self.get_metadata(&ObjectName::new_current(&path)).await?.is_some_and(|metadata| metadata.version.is_some()))
     }
 
     /// Fails if the bucket is versioned, and refuses to list the versions.
     pub async fn check_version_listing(&self) -> Result<(), ArchiveError> {
         let Some(path) = (self.get_archive_id)().map(get_marker_path) else { return Ok(()) };
-        let marker = self.get_metadata(&ObjectName::new_current(&path)).await?;
-        if marker.is_some_and(|it| it.version.is_some()) && self.list_noncurrent_versions(&path).await?.is_none() {
+        if self.is_versioned().await? && self.list_noncurrent_versions(&path).await?.is_none() {
             return Err(describe_denied_listing(&path));
         }
         Ok(())
@@ -530,6 +544,14 @@ impl Objects {
     }
 }
 
+pub(crate) fn get_marker_path(archive_id: u64) -> String {
+    format!("{IDENTITY_PREFIX}/{archive_id:016x}")
+}
+
+pub(crate) fn get_extent_id(extent: &Extent) -> ExtentId {
+    (parse_object_id(&extent.object.path).unwrap_or_default(), extent.get_offset())
+}
+
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
@@ -564,7 +586,9 @@ mod tests {
         let objects = Objects::new(Backend::new_shared(store.clone(), "fleet"), || Some(1), Duration::ZERO);
         objects.write_identity_marker(1).await.unwrap();
         let object = objects.upload("object".into(), "data".into()).await.unwrap();
-        (objects, object, move |seconds| store.config_mut(|it| it.wait_get_per_call = Duration::from_secs(seconds)))
+        (objects, object, move |seconds| {
+            store.config_mut(|store| store.wait_get_per_call = Duration::from_secs(seconds))
+        })
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,16 +4,17 @@
 //! pass writes an empty marker before each upload and deletes it after the commit. An object is an
 //! orphan if nothing refers to it and its marker is too old for its writer to commit.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cbb_format::{NANOSECONDS_PER_SECOND, ShardId, Timestamp};
 
-use crate::archive::Context;
+use crate::ArchiveError;
+use crate::local_node::LocalNode;
 use crate::objects::get_object_path;
-use crate::{ArchiveError, ShardView};
 
 /// A pass fails instead of committing an upload that began this long ago.
 pub(crate) const COMMIT_TIMEOUT_NS: i64 = 12 * 3600 * NANOSECONDS_PER_SECOND;
-const MIN_ORPHAN_AGE_NS: i64 = 2 * COMMIT_TIMEOUT_NS;
 
 /// Says that an object may exist without a catalogue entry.
 #[derive(Debug, Clone, Copy)]
@@ -35,54 +36,35 @@ impl UploadMarker {
     }
 }
 
-impl Context {
+/// Writes, lists and deletes the markers of uploads.
+pub(crate) struct UploadMarkers {
+    node: Arc<LocalNode>,
+}
+
+impl UploadMarkers {
+    pub fn new(node: &Arc<LocalNode>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone() })
+    }
+
     pub async fn write_marker(&self, marker: UploadMarker) -> Result<(), ArchiveError> {
-        self.objects.write_verified(marker.to_path(), Bytes::new()).await.map(drop)
+        self.node.objects.write_verified(marker.to_path(), Bytes::new()).await.map(drop)
     }
 
     /// Deletes the object of `marker`, which no catalogue entry names, and then the marker.
     pub async fn delete_upload(&self, marker: UploadMarker) -> Result<(), ArchiveError> {
-        self.delete_object(&get_object_path(marker.shard, marker.object_id)).await?;
-        self.objects.delete(&marker.to_path()).await
+        self.node.delete_object(&get_object_path(marker.shard, marker.object_id)).await?;
+        self.node.objects.delete(&marker.to_path()).await
     }
 
     pub async fn list_markers(&self, shard: ShardId) -> Result<Vec<UploadMarker>, ArchiveError> {
-        let paths = self.objects.list(&format!("uploads/{shard}"), None).await?;
+        let paths = self.node.objects.list(&format!("uploads/{shard}"), None).await?;
         Ok(paths.iter().filter_map(|path| UploadMarker::parse(shard, path)).collect())
     }
 
     /// Returns the markers of `shard` that precede `cutoff` by the clocks of both their writer and the store.
-    async fn list_old_markers(&self, shard: ShardId, cutoff: Timestamp) -> Result<Vec<UploadMarker>, ArchiveError> {
-        let paths = self.objects.list_modified_before(&format!("uploads/{shard}"), cutoff).await?;
+    pub async fn list_old_markers(&self, shard: ShardId, cutoff: Timestamp) -> Result<Vec<UploadMarker>, ArchiveError> {
+        let paths = self.node.objects.list_modified_before(&format!("uploads/{shard}"), cutoff).await?;
         let markers = paths.iter().filter_map(|path| UploadMarker::parse(shard, path));
         Ok(markers.filter(|marker| marker.started_at < cutoff).collect())
-    }
-
-    /// Deletes the orphans of `shard` and of the forgotten shards, and returns their number.
-    pub async fn delete_orphans(&self, shard: &ShardView) -> Result<u64, ArchiveError> {
-        let Some(now) = self.cluster.get_confirmed_time() else {
-            return Ok(0);
-        };
-        let mut markers = Vec::new();
-        for source in [vec![shard.id], self.list_forgotten_shards().await?].concat() {
-            markers.extend(self.list_old_markers(source, now.earliest.saturating_sub(MIN_ORPHAN_AGE_NS)).await?);
-        }
-        if markers.is_empty() {
-            return Ok(0);
-        }
-        let named =
-            self.list_named_extents([&shard.relatives[..], &self.list_forgotten_shards().await?].concat()).await?;
-        let mut committed = self.list_shard_objects(shard).await?;
-        committed.extend(named.into_iter().map(|extent| extent.0));
-        let mut deleted_count = 0;
-        for marker in markers {
-            if committed.contains(&marker.object_id) {
-                self.objects.delete(&marker.to_path()).await?;
-            } else {
-                self.delete_upload(marker).await?;
-                deleted_count += 1;
-            }
-        }
-        Ok(deleted_count)
     }
 }

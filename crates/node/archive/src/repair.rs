@@ -14,8 +14,8 @@ use cbb_storage::{DamageKind, DamageReport};
 use tokio::time::Instant;
 
 use crate::ArchiveError;
-use crate::archive::Context;
 use crate::envelope::{decode_envelope, encode_envelope};
+use crate::local_node::LocalNode;
 use crate::objects::{describe_denied_listing, get_parity_path};
 use crate::parity::Parity;
 
@@ -37,20 +37,30 @@ fn describe_repair(path: &str, reason: &str, result: Result<(), ArchiveError>) -
     DamageReport { kind, path: path.to_owned(), reason, ranges: Vec::new() }
 }
 
-impl Context {
+/// Writes parity, and repairs objects.
+pub(crate) struct ObjectRepairer {
+    node: Arc<LocalNode>,
+    pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
+}
+
+impl ObjectRepairer {
+    pub fn new(node: &Arc<LocalNode>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), recent_repairs: Default::default() })
+    }
+
     /// Uploads the parity of the object at `path`, whose content is `bytes`, and returns its length.
     pub async fn write_parity(&self, path: &str, bytes: Chunks) -> Result<u64, ArchiveError> {
         let compute = move || Parity::compute(&bytes).map(|parity| encode_envelope(&parity));
-        let parity = self.platform.run_blocking(WorkClass::Background, compute).await;
+        let parity = self.node.platform.run_blocking(WorkClass::Background, compute).await;
         let parity = parity.map_err(|error| describe_damage(path, error))?;
-        self.objects.write_verified(get_parity_path(path), parity.clone()).await?;
+        self.node.objects.write_verified(get_parity_path(path), parity.clone()).await?;
         Ok(parity.len() as u64)
     }
 
     /// Reads the parity of the object at `path`.
     pub async fn read_parity(&self, path: &str) -> Result<Parity, ArchiveError> {
         let path = get_parity_path(path);
-        decode_envelope(&path, &self.objects.read(&path).await?)
+        decode_envelope(&path, &self.node.objects.read(&path).await?)
     }
 
     /// Returns the newest intact version of the parity of the object at `path`.
@@ -58,7 +68,7 @@ impl Context {
         let parity = match self.read_parity(path).await {
             Err(ArchiveError::Damaged { path, .. }) => {
                 let decode = |bytes: Bytes| std::future::ready(decode_envelope(&path, &bytes));
-                self.objects.read_noncurrent(&path, decode).await?.map(|(parity, _)| parity)
+                self.node.objects.read_noncurrent(&path, decode).await?.map(|(parity, _)| parity)
             }
             result => Some(result?),
         };
@@ -68,11 +78,11 @@ impl Context {
     /// Reports the damage of `object` that `reason` describes, with the `result` of its repair.
     pub fn report_repair(&self, object: &ObjectName, reason: String, result: Result<(), ArchiveError>) -> DamageReport {
         let report = describe_repair(&object.path, &reason, result);
-        self.cluster.report_damage(report.clone());
+        self.node.cluster.report_damage(report.clone());
         report
     }
 
-    /// Whether [`Context::repair_object`] would return an earlier error for `object`.
+    /// Whether [`Self::repair_object`] would return an earlier error for `object`.
     pub async fn has_recent_failed_repair(&self, object: &ObjectName) -> bool {
         let repairs = self.recent_repairs.lock().await;
         repairs.get(&object.path).is_some_and(|(time, result)| result.is_err() && time.elapsed() < RESULT_LIFETIME)
@@ -88,7 +98,7 @@ impl Context {
         }
         let result = self.restore_current_version(extent, reason).await;
         if result.is_ok() {
-            self.objects.prefer_current_version(&extent.object);
+            self.node.objects.prefer_current_version(&extent.object);
         }
         repairs.insert(extent.object.path.clone(), (Instant::now(), result.clone()));
         result
@@ -98,27 +108,27 @@ impl Context {
     async fn apply_parity(&self, extent: &Extent, bytes: Bytes, parity: Option<Arc<Parity>>) -> Result<Bytes, String> {
         let parity = parity.ok_or("its parity is missing or damaged")?;
         let restore = move || parity.restore_object(bytes.to_vec());
-        let original = Bytes::from(self.platform.run_blocking(WorkClass::Repair, restore).await?);
-        self.store.verify_extent(extent, original.clone()).await.map_err(|error| error.to_string())?;
+        let original = Bytes::from(self.node.platform.run_blocking(WorkClass::Repair, restore).await?);
+        self.node.store.verify_extent(extent, original.clone()).await.map_err(|error| error.to_string())?;
         Ok(original)
     }
 
     /// Records the damage that `reason` describes, and then replaces the object at `path` by its `original` bytes.
     async fn rewrite_object(&self, path: &str, original: Bytes, reason: &str) -> Result<(), ArchiveError> {
-        self.cluster.record_damage(describe_repair(path, reason, Ok(()))).await;
-        self.objects.write_verified(path.to_owned(), original).await.map(drop)
+        self.node.cluster.record_damage(describe_repair(path, reason, Ok(()))).await;
+        self.node.objects.write_verified(path.to_owned(), original).await.map(drop)
     }
 
     async fn restore_current_version(&self, extent: &Extent, reason: &str) -> Result<(), ArchiveError> {
         let path = &extent.object.path;
-        let (parity, listed) = (self.find_parity(path).await?, self.objects.list_noncurrent_versions(path).await?);
+        let (parity, listed) = (self.find_parity(path).await?, self.node.objects.list_noncurrent_versions(path).await?);
         // Why a version that may be intact was not read.
         let mut failure = listed.is_none().then(|| describe_denied_listing(path));
         let noncurrent =
             listed.unwrap_or_else(|| Vec::from_iter(extent.object.version.as_ref().map(|_| (*extent.object).clone())));
         let (mut damage, mut verified) = (None, None);
         for version in [ObjectName::new_current(path)].into_iter().chain(noncurrent) {
-            let (bytes, has_bad_sector) = match self.objects.read_version(&version).await {
+            let (bytes, has_bad_sector) = match self.node.objects.read_version(&version).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause = if matches!(error, ArchiveError::Damaged { .. }) { &mut damage } else { &mut failure };
@@ -135,7 +145,7 @@ impl Context {
             if has_bad_sector {
                 let reason = format!("it has bad sectors: {reason}");
                 failure = Some(ArchiveError::Request { operation: "read", path: path.clone(), reason });
-            } else if verified.is_none() && self.store.verify_extent(extent, bytes.clone()).await.is_ok() {
+            } else if verified.is_none() && self.node.store.verify_extent(extent, bytes.clone()).await.is_ok() {
                 verified = Some((is_current, bytes));
             }
             damage.get_or_insert(describe_damage(path, reason));

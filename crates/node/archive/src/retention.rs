@@ -10,16 +10,14 @@ use cbb_causality::{ClockPolicy, Window};
 use cbb_expiry::{ChainExpiry, TypeSelection, Verdict, redact_payload, rewrite_payloads};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    ChainId, ChainRange, FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags,
-    Timestamp,
+    ChainId, ChainRange, FormatError, RobotId, SequenceRange, SequenceSet, ShardId, StoredRecord, Summary,
+    SummaryFlags, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::boundary::split_last_entry;
-use crate::holds::HeldEntries;
 use crate::receipts::{DATE_SHIFT, get_receipt};
 use crate::salts::CONCEALED_SEEDS_TAG;
-use crate::withheld::ProvenCopy;
 
 /// Set in the tag of an extent that the expiry set overlaps, unless [`KEPT_HEADERS_TAG`] is set.
 const PAYLOADS_TAG: u64 = 1 << 32;
@@ -31,16 +29,25 @@ const KEPT_HEADERS_TAG: u64 = 1 << 33;
 pub struct RetentionPlan {
     /// Changes with every change of a rule or a hold.
     pub policy_version: u64,
+    /// Changes whenever a case or a trigger needs something that an earlier plan can delete.
+    pub case_version: u64,
+    /// In these shards, nothing expires that was received from this time on, because a trigger can still need it.
+    pub shard_limits: BTreeMap<ShardId, Timestamp>,
     pub type_cutoffs: BTreeMap<String, Timestamp>,
     /// The cutoff of all other types.
     pub default_cutoff: Option<Timestamp>,
+    /// The rules that replace those cutoffs for each robot that has been in a site with rules of its own.
+    pub site_rules: BTreeMap<RobotId, Arc<[SiteRule]>>,
+    /// The holds and cases that the plan protects.
+    pub holds: Vec<PlannedHold>,
     /// Robots of which nothing expires.
     pub exempt_robots: BTreeSet<RobotId>,
     /// Windows that holds keep, each with what its site assumes of the robot's clocks.
     pub held_windows: BTreeMap<RobotId, Vec<(Window, ClockPolicy)>>,
     /// The entries that the answers of holds list or cite.
     pub held_sequences: BTreeMap<ChainId, SequenceSet>,
-    /// The entries whose headers show that a cited entry was lost in a restart.
+    /// The entries that the evaluations of holds have requested, and those whose headers show that a cited entry was
+    /// lost in a restart.
     pub kept_headers: BTreeMap<ChainId, SequenceSet>,
     /// Every entry that can precede this time is held, because the lost entries of a hold can cite any of them.
     pub held_until: Option<Timestamp>,
@@ -48,6 +55,25 @@ pub struct RetentionPlan {
     pub losses: BTreeMap<ChainId, SequenceSet>,
     /// The chains that follow another of their robot, and whose start no enrolment dates.
     pub restarted_chains: std::collections::BTreeSet<ChainId>,
+}
+
+/// Cutoffs for the events that a robot has recorded in some of its sites.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SiteRule {
+    pub type_cutoffs: BTreeMap<String, Timestamp>,
+    pub default_cutoff: Option<Timestamp>,
+    /// The robot's time in the other sites. The rule applies to no record that can have an event of that time.
+    pub excluded_windows: Vec<(Window, ClockPolicy)>,
+}
+
+/// What a report says of one hold.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PlannedHold {
+    pub name: String,
+    /// The hold keeps no event from before this time.
+    pub earliest: Timestamp,
+    /// Whether the hold has set [`RetentionPlan::held_until`].
+    pub has_lost_entries: bool,
 }
 
 /// What retention deleted, or in a dry run would delete.
@@ -99,9 +125,17 @@ pub(crate) struct StreamPlan {
 }
 
 impl RetentionPlan {
-    /// Returns the time before which some rule applies.
+    /// Returns the time before which some rule of the fleet applies.
     pub(crate) fn get_latest_cutoff(&self) -> Timestamp {
         (self.type_cutoffs.values().copied().chain(self.default_cutoff).max()).unwrap_or(Timestamp::MIN)
+    }
+
+    /// Returns the holds that can keep an entry which is old enough for a rule.
+    pub fn list_blocking_holds(&self) -> Vec<PlannedHold> {
+        let site_rules = self.site_rules.values().flat_map(|rules| rules.iter());
+        let site_cutoffs = site_rules.flat_map(|rule| rule.type_cutoffs.values().copied().chain(rule.default_cutoff));
+        let latest_cutoff = site_cutoffs.fold(self.get_latest_cutoff(), Timestamp::max);
+        self.holds.iter().filter(|hold| hold.has_lost_entries || hold.earliest < latest_cutoff).cloned().collect()
     }
 }
 
@@ -109,12 +143,17 @@ impl RetentionPlan {
 fn encode_payload_policy(expiry: &ChainExpiry, summary: &Summary, received_at: Timestamp) -> Vec<u8> {
     let (sequences, mut bytes) = (summary.range.sequences, Vec::new());
     for ranges in
-        expiry.get_ranges().iter().filter(|it| it.sequences.overlaps(sequences) && it.types.may_match(summary))
+        expiry.get_ranges().iter().filter(|range| range.sequences.overlaps(sequences) && range.types.may_match(summary))
     {
         let kept = SequenceSet::from_iter([sequences]).subtract(&ranges.sequences);
         bytes = postcard::to_extend(&(&*ranges.types, kept), bytes).expect("serialization to a Vec cannot fail");
         // The extent is rewritten again once its latest record has expired.
         bytes.extend((received_at >= ranges.received_before).then_some(0));
+    }
+    for ranges in expiry.get_erased_ranges().iter().filter(|ranges| ranges.may_match(summary)) {
+        let policy = (&*ranges.types, SequenceSet::from_iter([sequences]).intersect(&ranges.sequences));
+        bytes = postcard::to_extend(&(policy, ranges.boot, ranges.wall_times), bytes)
+            .expect("serialization to a Vec cannot fail");
     }
     bytes
 }
@@ -180,7 +219,8 @@ impl StreamPlan {
     pub fn is_expiring(&self, summary: &Summary) -> bool {
         let mut ranges = self.expiry.get_ranges().iter();
         summary.flags.intersects(SummaryFlags::REDACTED)
-            || ranges.any(|it| it.sequences.overlaps(summary.range.sequences) && it.types.may_match(summary))
+            || self.expiry.get_erased_ranges().iter().any(|ranges| ranges.may_match(summary))
+            || ranges.any(|range| range.sequences.overlaps(summary.range.sequences) && range.types.may_match(summary))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -287,6 +327,25 @@ impl StreamPlan {
         *counts += removed;
         Ok(redacted)
     }
+}
+
+/// What holds keep of one stream.
+#[derive(Debug, Default)]
+pub(crate) struct HeldEntries {
+    /// Each record that contains one of these sequences keeps its payloads.
+    pub payloads: SequenceSet,
+    /// The records that date or locate those keep their headers.
+    pub headers: SequenceSet,
+}
+
+/// A withheld record whose first entries are in an earlier leaf of the log.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ProvenCopy {
+    pub branch: u32,
+    /// The last entry that the leaf commits to.
+    pub last_sequence: u64,
+    /// The receipt of the leaf, from which the entries up to `last_sequence` age.
+    pub received_at: Timestamp,
 }
 
 #[cfg(test)]

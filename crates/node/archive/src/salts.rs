@@ -14,9 +14,10 @@ pub(crate) fn conceal_seeds(records: &mut [StoredRecord], digest_secret: u64) {
     let is_whole = |record: &&StoredRecord| {
         !record.is_tombstone() && !record.get_summary().flags.intersects(SummaryFlags::REDACTED)
     };
-    let whole = SequenceSet::from_iter(records.iter().filter(is_whole).map(|it| it.get_summary().range.sequences));
+    let whole =
+        SequenceSet::from_iter(records.iter().filter(is_whole).map(|record| record.get_summary().range.sequences));
     let concealed = widen_to_salt_runs(SequenceSet::from_iter([SequenceRange::ALL]).subtract(&whole).get_ranges());
-    for record in records.iter_mut().filter(|it| !it.is_tombstone()) {
+    for record in records.iter_mut().filter(|record| !record.is_tombstone()) {
         let sequences = record.get_summary().range.sequences;
         if concealed.overlaps(sequences)
             && let Err(error) = conceal_record(record, &concealed, digest_secret)

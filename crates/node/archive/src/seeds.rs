@@ -13,7 +13,7 @@ use cbb_platform::WorkClass;
 use cbb_storage::StoreError;
 
 use crate::ArchiveError;
-use crate::archive::Context;
+use crate::local_node::LocalNode;
 use crate::receipts::get_receipt;
 use crate::retention::has_payload_tag;
 
@@ -22,7 +22,7 @@ const PAGE_BYTES: usize = 4 << 20;
 /// What the headers of one record show.
 struct RecordTypes {
     summary: Summary,
-    /// Whether the payloads of each type are redacted. Retained entries do not count.
+    /// Whether the payloads of each type are redacted. Retained and deferred entries do not count.
     types: BTreeMap<String, bool>,
 }
 
@@ -31,7 +31,7 @@ fn inspect_record(record: &StoredRecord) -> Result<RecordTypes, FormatError> {
     if !record.is_tombstone() {
         decoded.decode_headers(&Segment::parse(record.segment.clone())?)?;
     }
-    for entry in decoded.iter_entries().filter(|entry| !entry.header.flags.retained) {
+    for entry in decoded.iter_entries().filter(|entry| !entry.header.flags.retained && !entry.header.flags.deferred) {
         *types.entry(entry.event_type.to_owned()).or_insert(true) &= matches!(entry.payload, Payload::Redacted { .. });
     }
     Ok(RecordTypes { summary: record.get_summary().clone(), types })
@@ -62,7 +62,8 @@ impl SeedTable {
         for record in records.iter().filter(|record| record.summary.flags.intersects(SummaryFlags::EXPIRED)) {
             self.add_record(&all_types, &record.summary, get_receipt(record));
         }
-        let list_redacted = |record: &RecordTypes| Vec::from_iter(record.types.clone().into_iter().filter(|it| it.1));
+        let list_redacted =
+            |record: &RecordTypes| Vec::from_iter(record.types.clone().into_iter().filter(|other_type| other_type.1));
         let named_types = records.iter().flat_map(list_redacted).collect();
         let types = Arc::new(TypeSelection { named_types, other_types: None });
         let redacted = records.iter().filter(|record| !list_redacted(record).is_empty());
@@ -76,7 +77,16 @@ impl SeedTable {
     }
 }
 
-impl Context {
+/// Searches the extents of a stream for deletions.
+pub(crate) struct SeedFinder {
+    node: Arc<LocalNode>,
+}
+
+impl SeedFinder {
+    pub fn new(node: &Arc<LocalNode>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone() })
+    }
+
     /// Returns the ranges that the extents of `stream` show to have expired. `committed` is the chain's part of the
     /// expiry set before this pass, and `decided` also has what the present rules add. While the rules are those of
     /// the earlier passes, the extents' tags agree with `decided`, and nothing is read.
@@ -86,10 +96,14 @@ impl Context {
         committed: &ChainExpiry,
         decided: &ChainExpiry,
     ) -> Result<Vec<ExpiredRanges>, ArchiveError> {
-        let (mut seeds, known) = (SeedTable::default(), committed.list_sequences());
+        let (mut seeds, mut known) = (SeedTable::default(), committed.list_sequences());
+        let erased = committed.get_erased_ranges().iter().flat_map(|ranges| ranges.sequences.get_ranges());
+        erased.for_each(|range| known.insert(*range));
         let flags = SummaryFlags(SummaryFlags::EXPIRED.0 | SummaryFlags::REDACTED.0);
-        let mut extents = self.store.list_extents(stream).await?;
-        extents.retain(|(_, it)| it.summary.flags.intersects(flags) && !known.overlaps(it.summary.range.sequences));
+        let mut extents = self.node.store.list_extents(stream).await?;
+        extents.retain(|(_, extent)| {
+            extent.summary.flags.intersects(flags) && !known.overlaps(extent.summary.range.sequences)
+        });
         for (branch, extent) in extents {
             let (sequences, receipt) =
                 (extent.summary.range.sequences, get_receipt(&extent.summary, extent.policy_tag));
@@ -107,7 +121,7 @@ impl Context {
             }
         }
         // A redacted copy of deleted entries has a late receipt, which must not expire a fork beside that copy.
-        let deleted = seeds.0.get(&TypeSelection::all()).map(|it| it.sequences.clone()).unwrap_or_default();
+        let deleted = seeds.0.get(&TypeSelection::all()).map(|ranges| ranges.sequences.clone()).unwrap_or_default();
         let deleted = [deleted, decided.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN)];
         for ranges in seeds.0.values_mut().filter(|ranges| !ranges.types.is_all()) {
             ranges.sequences = ranges.sequences.subtract(&deleted[0]).subtract(&deleted[1]);
@@ -123,11 +137,12 @@ impl Context {
     ) -> Result<Vec<RecordTypes>, StoreError> {
         let (mut records, mut next_sequence) = (Vec::new(), Some(sequences.first));
         while let Some(first) = next_sequence {
-            self.record_progress();
-            let page = self.store.read_branch(stream, branch, SequenceRange { first, ..sequences }, PAGE_BYTES).await?;
+            self.node.record_progress();
+            let page =
+                self.node.store.read_branch(stream, branch, SequenceRange { first, ..sequences }, PAGE_BYTES).await?;
             next_sequence = page.next_sequence;
             let inspect = move || page.records.iter().map(inspect_record).collect::<Result<Vec<_>, _>>();
-            let inspected = self.platform.run_blocking(WorkClass::Background, inspect).await;
+            let inspected = self.node.platform.run_blocking(WorkClass::Background, inspect).await;
             records.extend(inspected.map_err(|error| StoreError::Corrupt { reason: error.to_string() })?);
         }
         Ok(records)

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cbb_format::{ChainRange, Hash, SequenceRange, SequenceSet, StoredRecord, Timestamp};
+use cbb_format::{ChainRange, Hash, SequenceRange, SequenceSet, StoredRecord, Summary, Timestamp};
 use cbb_platform::WorkClass;
 use cbb_storage::StoreError;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::archive::Context;
-use crate::pass::{Page, Unit};
-use crate::{ArchiveError, ExpiryCounts};
+use crate::local_node::LocalNode;
+use crate::pass::{Page, Pass, Rewrites, Unit};
+use crate::pass_planner::PassPlanner;
+use crate::proof_sequences::ProofFinder;
+use crate::retention::create_tombstone;
+use crate::{ArchiveError, ExpiryCounts, ShardView};
 
 /// The stored bytes that one job encodes.
 const PAGE_BYTES: usize = 4 << 20;
@@ -57,20 +61,31 @@ pub(crate) fn count_run_ends(ranges: impl Iterator<Item = ChainRange>) -> BTreeM
     counts
 }
 
-impl Context {
+/// Reads the units of a pass in pages.
+pub(crate) struct UnitReader {
+    node: Arc<LocalNode>,
+    proof_finder: Arc<ProofFinder>,
+    planner: Arc<PassPlanner>,
+}
+
+impl UnitReader {
+    pub fn new(node: &Arc<LocalNode>, proof_finder: &Arc<ProofFinder>, planner: &Arc<PassPlanner>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), proof_finder: proof_finder.clone(), planner: planner.clone() })
+    }
+
     /// Reads the page of `unit` at `cursor`, and returns the cursor of the next one.
-    pub async fn read_page(
+    async fn read_page(
         &self,
         unit: Arc<Unit>,
         mut cursor: UnitCursor,
     ) -> Result<(Page, Option<UnitCursor>), ArchiveError> {
-        self.record_progress();
+        self.node.record_progress();
         if let Some(summary) = unit.deleted.clone() {
             return Ok((self.delete_extent(unit, summary).await?, None));
         }
         let sequences = SequenceRange { first: cursor.next_sequence, ..unit.sequences };
-        let permit = self.platform.scheduler.transfers.acquire((WorkClass::Background, 0), PAGE_BYTES).await;
-        let page = self.store.read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES).await?;
+        let permit = self.node.platform.scheduler.transfers.acquire((WorkClass::Background, 0), PAGE_BYTES).await;
+        let page = self.node.store.read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES).await?;
         drop(permit);
         let (previous_record, mut records) = (cursor.last_record.clone(), Vec::new());
         for record in page.records {
@@ -85,7 +100,7 @@ impl Context {
                 }
             } else if let Some(holder) =
                 previous_record.iter().chain(&records).rfind(|other| get_sequences(other).contains(last))
-                && self.store.is_ancestor(&record, holder).await?
+                && self.node.store.is_ancestor(&record, holder).await?
             {
                 continue;
             }
@@ -108,8 +123,54 @@ impl Context {
         let cutoff = unit.plan.as_ref().map_or(Timestamp::MIN, |plan| plan.deletion_cutoff);
         let received_at = record.get_summary().received_at;
         if (cutoff..Timestamp::MAX).contains(&received_at) && successor.get_summary().received_at < cutoff {
-            self.add_proof_sequences(record.get_summary().clone(), proof_sequences).await?;
+            self.proof_finder.add_proof_sequences(record.get_summary().clone(), proof_sequences).await?;
         }
         Ok(())
+    }
+
+    /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.
+    async fn delete_extent(&self, unit: Arc<Unit>, mut summary: Summary) -> Result<Page, ArchiveError> {
+        let first = self.node.store.find_first_anchor_block(&unit.stream, unit.sequences, Timestamp::MIN).await?;
+        let last = self.node.store.find_last_anchor_block(&unit.stream, unit.sequences).await?;
+        summary.anchors = first.into_iter().chain(last).flat_map(|block| block.anchors).collect();
+        summary.anchors.sort_by_key(|anchor| anchor.sequence);
+        summary.anchors.retain(|anchor| unit.sequences.contains(anchor.sequence));
+        summary.anchors.dedup();
+        let counts = ExpiryCounts {
+            deleted_entries: unit.sequences.get_count(),
+            payload_bytes: summary.payload_bytes,
+            ..ExpiryCounts::default()
+        };
+        Ok(Page {
+            unit,
+            records: vec![create_tombstone(summary)],
+            proof_sequences: SequenceSet::default(),
+            counts,
+            is_last: true,
+        })
+    }
+
+    pub fn read_pages<'a>(
+        &'a self,
+        shard: &'a ShardView,
+        pass: &'a Pass,
+        rewrites: &'a Rewrites,
+    ) -> impl Stream<Item = Result<Page, ArchiveError>> + Send + 'a {
+        let read_unit = move |unit: Unit| {
+            let unit = Arc::new(unit);
+            stream::try_unfold(Some(UnitCursor::new(&unit)), move |cursor| {
+                let unit = unit.clone();
+                async move {
+                    match cursor {
+                        Some(cursor) => self.read_page(unit, cursor).await.map(Some),
+                        None => Ok(None),
+                    }
+                }
+            })
+        };
+        stream::iter(self.node.list_shard_streams(shard))
+            .then(move |stream| self.planner.list_units(shard, stream, pass, rewrites))
+            .map_ok(move |units| stream::iter(units).flat_map(read_unit))
+            .try_flatten()
     }
 }

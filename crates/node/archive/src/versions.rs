@@ -6,14 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_storage::cold::ObjectName;
 use http::StatusCode;
-use object_store::ClientOptions;
-use object_store::aws::{AwsAuthorizer, AwsCredential};
-use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::client::{HttpClient, HttpRequestBody};
 use object_store::path::Path;
 use serde::Deserialize;
 use url::Url;
 
-use crate::backend::MAX_RETRIES;
+use crate::s3_options::MAX_RETRIES;
 use crate::{ArchiveError, S3Options};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -52,7 +51,7 @@ pub(crate) struct VersionListing {
 #[derive(Debug)]
 pub(crate) struct VersionLister {
     client: HttpClient,
-    credential: AwsCredential,
+    credentials: AwsCredentialProvider,
     region: String,
     bucket_url: Url,
     /// The start of every key of the archive.
@@ -60,14 +59,13 @@ pub(crate) struct VersionLister {
 }
 
 impl VersionLister {
-    pub fn new(options: &S3Options, client: &ClientOptions, prefix: &str) -> Result<Self, ArchiveError> {
+    pub fn new(options: &S3Options, client: HttpClient, prefix: &str) -> Result<Self, ArchiveError> {
         let endpoint =
             options.endpoint.clone().unwrap_or_else(|| format!("https://s3.{}.amazonaws.com", options.region));
         let bucket_url = Url::parse(&format!("{}/{}", endpoint.trim_end_matches('/'), options.bucket));
-        let (key_id, secret_key) = (options.access_key_id.clone(), options.secret_access_key.clone());
         Ok(Self {
-            client: ReqwestConnector {}.connect(client).map_err(|error| ArchiveError::Config(error.to_string()))?,
-            credential: AwsCredential { key_id, secret_key, token: None },
+            client,
+            credentials: options.credentials.clone(),
             region: options.region.clone(),
             bucket_url: bucket_url.map_err(|error| ArchiveError::Config(format!("the bucket's URL: {error}")))?,
             key_prefix: Path::from(prefix).parts().map(|part| format!("{}/", part.as_ref())).collect(),
@@ -76,7 +74,8 @@ impl VersionLister {
 
     async fn send_request(&self, url: &Url) -> anyhow::Result<(StatusCode, Bytes)> {
         let mut request = http::Request::get(url.as_str()).body(HttpRequestBody::empty())?;
-        AwsAuthorizer::new(&self.credential, "s3", &self.region).try_authorize(&mut request, None)?;
+        let credential = self.credentials.get_credential().await?;
+        AwsAuthorizer::new(&credential, "s3", &self.region).try_authorize(&mut request, None)?;
         let response = self.client.execute(request).await?;
         Ok((response.status(), response.into_body().bytes().await?))
     }
@@ -109,7 +108,8 @@ impl VersionLister {
                 (StatusCode::NOT_IMPLEMENTED | StatusCode::METHOD_NOT_ALLOWED, _) => Page::default(),
                 (status, body) => anyhow::bail!("status {status}: {}", String::from_utf8_lossy(&body)),
             };
-            deleted_keys.extend(page.delete_markers.into_iter().filter(|it| it.is_latest).map(|it| it.key));
+            deleted_keys
+                .extend(page.delete_markers.into_iter().filter(|marker| marker.is_latest).map(|marker| marker.key));
             for Version { key, version_id, is_latest, last_modified } in page.versions {
                 let Some(path) = key.strip_prefix(&self.key_prefix).filter(|path| Some(*path) > start) else {
                     continue;

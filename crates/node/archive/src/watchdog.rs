@@ -6,15 +6,15 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::ArchiveError;
-use crate::archive::Context;
+use crate::local_node::LocalNode;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// Above the timeout of an upload.
+/// Enough to upload an object of the default size at 1.2 Mbit/s.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// Applies while the node's check of the archive fails.
 const OUTAGE_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-impl Context {
+impl LocalNode {
     pub fn record_progress(&self) {
         self.objects.progress_count.fetch_add(1, Ordering::Relaxed);
     }

@@ -14,20 +14,11 @@ use cbb_format::{
 };
 use cbb_platform::WorkClass;
 
-use crate::archive::Context;
+use crate::local_node::LocalNode;
+use crate::retention::ProvenCopy;
 use crate::{ArchiveError, LogLeaf};
 
 const PAGE_BYTES: usize = 4 << 20;
-
-/// A withheld record whose first entries are in an earlier leaf of the log.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct ProvenCopy {
-    pub branch: u32,
-    /// The last entry that the leaf commits to.
-    pub last_sequence: u64,
-    /// The receipt of the leaf, from which the entries up to `last_sequence` age.
-    pub received_at: Timestamp,
-}
 
 /// What the log shows of the withheld records of one stream.
 #[derive(Debug, Default)]
@@ -75,7 +66,16 @@ impl InspectedRecord {
     }
 }
 
-impl Context {
+/// Compares withheld records with the log's leaves.
+pub(crate) struct WithheldChecker {
+    node: Arc<LocalNode>,
+}
+
+impl WithheldChecker {
+    pub fn new(node: &Arc<LocalNode>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone() })
+    }
+
     /// Returns the blocks of `stream` in which `expiry` can withhold an entry.
     pub async fn list_withheld_blocks(
         &self,
@@ -91,7 +91,7 @@ impl Context {
                     && summary.first.hlc <= ranges.clocks.hlc
             })
         };
-        let mut blocks = self.store.find_blocks(stream, SequenceRange::ALL, may_have_block).await?;
+        let mut blocks = self.node.store.find_blocks(stream, SequenceRange::ALL, may_have_block).await?;
         blocks.retain(|block| !block.flags.intersects(SummaryFlags::EXPIRED) && expiry.may_withhold(block));
         Ok(blocks)
     }
@@ -109,11 +109,11 @@ impl Context {
             return Ok(decision);
         }
         let mut branches = BTreeMap::<u32, SequenceSet>::new();
-        let extents = self.store.list_extents(&stream).await?.into_iter();
+        let extents = self.node.store.list_extents(&stream).await?.into_iter();
         let extents = extents.filter(|(_, extent)| expiry.may_withhold(&extent.summary));
         let cold_ranges = Vec::from_iter(extents.map(|(branch, extent)| (branch, extent.summary.range.sequences)));
         for (branch, sequences) in
-            self.store.list_hot_ranges(&stream, Timestamp::MAX).await?.into_iter().chain(cold_ranges)
+            self.node.store.list_hot_ranges(&stream, Timestamp::MAX).await?.into_iter().chain(cold_ranges)
         {
             branches.entry(branch).or_default().insert(sequences);
         }
@@ -145,18 +145,19 @@ impl Context {
         let (mut ancestors, mut previous_record) = (Vec::<(ChainRange, SequenceSet)>::new(), None);
         let (mut next_sequence, mut fork_start) = (Some(sequences.first), None);
         while let Some(first) = next_sequence {
-            self.record_progress();
+            self.node.record_progress();
             let mut page =
-                self.store.read_branch(&stream, branch, SequenceRange { first, ..sequences }, PAGE_BYTES).await?;
+                self.node.store.read_branch(&stream, branch, SequenceRange { first, ..sequences }, PAGE_BYTES).await?;
             next_sequence = page.next_sequence;
             page.records.retain(|record| !record.is_tombstone() && expiry.may_withhold(record.get_summary()));
             let (leaves, expiry) = (self.list_earlier_leaves(&page.records, expiry).await, expiry.clone());
-            let inspect = move || Vec::from_iter(page.records.into_iter().map(|it| InspectedRecord::new(it, &expiry)));
-            let records = self.platform.run_blocking(WorkClass::Background, inspect).await;
+            let inspect =
+                move || Vec::from_iter(page.records.into_iter().map(|record| InspectedRecord::new(record, &expiry)));
+            let records = self.node.platform.run_blocking(WorkClass::Background, inspect).await;
             let mut has_match = records.is_empty();
             for inspected in records {
                 if let Some(previous) = previous_record.replace(inspected.record.clone())
-                    && !self.store.is_ancestor(&previous, &inspected.record).await?
+                    && !self.node.store.is_ancestor(&previous, &inspected.record).await?
                 {
                     decision.has_undecided_payload |= ancestors.drain(..).any(|(_, withheld)| !withheld.is_empty());
                     fork_start = None;
@@ -180,8 +181,9 @@ impl Context {
             }
         }
         let forked = SequenceRange::new(fork_start.unwrap_or(u64::MAX), u64::MAX);
-        let withheld = SequenceSet::from_iter(ancestors.iter().flat_map(|(_, it)| it.get_ranges()).copied());
-        decision.has_undecided_payload |= withheld.get_ranges().first().is_some_and(|it| it.first < forked.first);
+        let withheld =
+            SequenceSet::from_iter(ancestors.iter().flat_map(|(_, sequences)| sequences.get_ranges()).copied());
+        decision.has_undecided_payload |= withheld.get_ranges().first().is_some_and(|range| range.first < forked.first);
         Ok(fork_start.filter(|_| withheld.overlaps(forked) || next_sequence.is_some()))
     }
 
@@ -190,9 +192,13 @@ impl Context {
         let Some(first) = records.first().map(StoredRecord::get_summary) else { return Vec::new() };
         let last = records.iter().map(|record| record.get_summary().range.sequences.last).max().unwrap_or(0);
         let range = SequenceRange::new(first.range.sequences.first, last);
-        let cutoffs = expiry.get_ranges().iter().filter(|it| it.sequences.overlaps(range)).map(|it| it.received_before);
+        let cutoffs = expiry
+            .get_ranges()
+            .iter()
+            .filter(|other_range| other_range.sequences.overlaps(range))
+            .map(|range| range.received_before);
         let cutoff = cutoffs.filter(|cutoff| *cutoff <= first.received_at).max().unwrap_or(Timestamp::MIN);
-        let mut leaves = self.cluster.list_leaves(first.stream, range, cutoff).await.unwrap_or_else(|error| {
+        let mut leaves = self.node.cluster.list_leaves(first.stream, range, cutoff).await.unwrap_or_else(|error| {
             tracing::warn!(error, %range, "cannot read a leaf, so a possible copy of expired entries stays withheld");
             Vec::new()
         });

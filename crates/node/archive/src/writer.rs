@@ -1,23 +1,28 @@
 //! Encodes what a pass reads of a shard, uploads it as objects, and commits them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cbb_crypto::sha256;
-use cbb_format::{Summary, Timestamp};
+use cbb_format::{ShardId, StreamClass, Summary, Timestamp};
 use cbb_platform::WorkClass;
 use cbb_storage::cold::{ColdBlock, ObjectBuilder};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
-use crate::archive::Context;
-use crate::catalog::CatalogEntry;
+use crate::catalog::{Catalog, CatalogEntry};
+use crate::decision::ExpiryDecider;
 use crate::envelope::encode_envelope;
+use crate::import::Importer;
+use crate::local_node::LocalNode;
 use crate::objects::get_object_path;
-use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker};
+use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker, UploadMarkers};
 use crate::pass::{Page, Pass};
+use crate::pass_planner::PassPlanner;
 use crate::receipts::{encode_date, list_receipts};
+use crate::repair::ObjectRepairer;
 use crate::salts::{CONCEALED_SEEDS_TAG, conceal_seeds};
-use crate::unit_reader::count_run_ends;
+use crate::unit_reader::{UnitReader, count_run_ends};
 use crate::{ArchiveError, ExpiryBatch, ExpiryCounts, PassReport, ShardView};
 
 const MAX_CONCURRENT_JOBS: usize = 4;
@@ -40,7 +45,48 @@ impl EncodedPage {
     }
 }
 
-impl Context {
+/// Runs a pass over one shard.
+pub(crate) struct ObjectWriter {
+    node: Arc<LocalNode>,
+    object_repairer: Arc<ObjectRepairer>,
+    catalog: Arc<Catalog>,
+    upload_markers: Arc<UploadMarkers>,
+    importer: Arc<Importer>,
+    planner: Arc<PassPlanner>,
+    unit_reader: Arc<UnitReader>,
+    expiry_decider: Arc<ExpiryDecider>,
+    /// Shared from logging an expiry until its catalogue entry is written.
+    pub expiry_lock: tokio::sync::RwLock<()>,
+    /// The digest of the last expiry of each shard that this process has committed.
+    pub committed_expiries: Mutex<BTreeMap<ShardId, cbb_format::Hash>>,
+}
+
+impl ObjectWriter {
+    #[expect(clippy::too_many_arguments, reason = "each argument is a component that it calls")]
+    pub fn new(
+        node: &Arc<LocalNode>,
+        object_repairer: &Arc<ObjectRepairer>,
+        catalog: &Arc<Catalog>,
+        upload_markers: &Arc<UploadMarkers>,
+        importer: &Arc<Importer>,
+        planner: &Arc<PassPlanner>,
+        unit_reader: &Arc<UnitReader>,
+        expiry_decider: &Arc<ExpiryDecider>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            object_repairer: object_repairer.clone(),
+            catalog: catalog.clone(),
+            upload_markers: upload_markers.clone(),
+            importer: importer.clone(),
+            planner: planner.clone(),
+            unit_reader: unit_reader.clone(),
+            expiry_decider: expiry_decider.clone(),
+            expiry_lock: Default::default(),
+            committed_expiries: Default::default(),
+        })
+    }
+
     /// Commits the expiries of `pass` and calls [`Self::write_shard`]. It plans again once if entries have left the index since the plan. That happens when a
     /// read finds that another primary has replaced and deleted an extent of a fork.
     pub async fn write_shard_with_retry(
@@ -50,7 +96,7 @@ impl Context {
         add_progress: &(dyn Fn(PassReport) + Sync),
     ) -> Result<(), ArchiveError> {
         let write_shard = async || {
-            let (pass, held_entries) = self.commit_expiry(shard, pass).await?;
+            let (pass, held_entries) = self.expiry_decider.commit_expiry(shard, pass).await?;
             self.write_shard(shard, &pass, add_progress).await?;
             let expiry = ExpiryCounts { held_entries, ..ExpiryCounts::default() };
             add_progress(PassReport {
@@ -61,7 +107,7 @@ impl Context {
         };
         match write_shard().await {
             Err(ArchiveError::Store(cbb_storage::StoreError::Corrupt { .. })) => {
-                self.import_entries(&[]).await?;
+                self.importer.import_entries(&[]).await?;
                 write_shard().await
             }
             result => result,
@@ -75,7 +121,7 @@ impl Context {
         pass: &Pass,
         add_progress: &(dyn Fn(PassReport) + Sync),
     ) -> Result<(), ArchiveError> {
-        let (codec, is_dry_run) = (self.codec, pass.is_dry_run);
+        let (codec, is_dry_run) = (self.node.codec, pass.is_dry_run);
         let encode = move |mut page: Page| {
             let mut records = std::mem::take(&mut page.records);
             let (unit, mut latest_receipt) = (&page.unit, None);
@@ -88,6 +134,10 @@ impl Context {
                         plan.expire_records(records, receipts, &page.proof_sequences, codec.digest_secret);
                 }
             }
+            if unit.stream.class == StreamClass::Payloads {
+                // The chain's own stream counts these entries.
+                page.counts.deleted_entries = 0;
+            }
             if is_dry_run {
                 return Ok(EncodedPage { page, latest_receipt, blocks: Vec::new() });
             }
@@ -99,17 +149,17 @@ impl Context {
             }
             Ok(EncodedPage { page, latest_receipt, blocks })
         };
-        let rewrites = self.plan_rewrites(shard, pass).await?;
-        let mut pages = (self.read_pages(shard, pass, &rewrites))
-            .map_ok(|page| self.platform.run_blocking(WorkClass::Background, move || encode(page)))
-            .try_buffered(MAX_CONCURRENT_JOBS.min(self.platform.executor.get_parallelism()))
+        let rewrites = self.planner.plan_rewrites(shard, pass).await?;
+        let mut pages = (self.unit_reader.read_pages(shard, pass, &rewrites))
+            .map_ok(|page| self.node.platform.run_blocking(WorkClass::Background, move || encode(page)))
+            .try_buffered(MAX_CONCURRENT_JOBS.min(self.node.platform.executor.get_parallelism()))
             .boxed();
         let mut writer = ShardWriter {
-            context: self,
+            parent: self,
             shard,
             pass,
             add_progress,
-            object: ObjectBuilder::new(self.platform.generate_random()),
+            object: ObjectBuilder::new(self.node.platform.generate_random()),
             entry: CatalogEntry::default(),
             report: PassReport::default(),
             markers: Vec::new(),
@@ -129,9 +179,9 @@ impl Context {
         // No catalogue entry names these objects.
         for marker in writer.markers {
             let result = match writer.unsent_object == Some(marker.object_id) {
-                true => self.delete_upload(marker).await,
+                true => self.upload_markers.delete_upload(marker).await,
                 // The store may complete a request after its failure, so the marker stays until it is old.
-                false => self.delete_object(&get_object_path(marker.shard, marker.object_id)).await,
+                false => self.node.delete_object(&get_object_path(marker.shard, marker.object_id)).await,
             };
             if result.is_err() {
                 break;
@@ -143,7 +193,7 @@ impl Context {
 
 /// Fills objects, and commits them in catalogue entries.
 struct ShardWriter<'a> {
-    context: &'a Context,
+    parent: &'a ObjectWriter,
     shard: &'a ShardView,
     pass: &'a Pass,
     add_progress: &'a (dyn Fn(PassReport) + Sync),
@@ -166,7 +216,7 @@ struct ShardWriter<'a> {
 
 impl ShardWriter<'_> {
     async fn queue_page(&mut self, page: EncodedPage) -> Result<(), ArchiveError> {
-        let object_bytes = self.context.options.object_bytes;
+        let object_bytes = self.parent.node.options.object_bytes;
         self.queued_bytes += page.get_length();
         self.queue.push_back(page);
         while let Some(page) = (self.queue)
@@ -194,7 +244,7 @@ impl ShardWriter<'_> {
         let is_full = self.object.get_length() >= object_bytes;
         if page.is_last || is_full {
             let receipt = self.extent_receipt.take().unwrap_or(Timestamp::MAX);
-            let now = self.context.cluster.get_confirmed_time().map_or(Timestamp::MAX, |time| time.latest);
+            let now = self.parent.node.cluster.get_confirmed_time().map_or(Timestamp::MAX, |time| time.latest);
             let compute_tag = |summary: &Summary| {
                 let date = if summary.received_at == Timestamp::MAX { encode_date(receipt.min(now)) } else { 0 };
                 date | CONCEALED_SEEDS_TAG | unit.plan.as_ref().map_or(0, |plan| plan.compute_tag(summary, receipt))
@@ -214,29 +264,32 @@ impl ShardWriter<'_> {
     }
 
     fn get_upload_age_ns(&self) -> i64 {
-        (self.context.platform.clock.get_monotonic_time() - self.first_upload_time) as i64
+        (self.parent.node.platform.clock.get_monotonic_time() - self.first_upload_time) as i64
     }
 
     async fn upload_object(&mut self) -> Result<(), ArchiveError> {
-        let next_object = ObjectBuilder::new(self.context.platform.generate_random());
+        let next_object = ObjectBuilder::new(self.parent.node.platform.generate_random());
         let object = std::mem::replace(&mut self.object, next_object);
-        let (shard, object_id, clock) = (self.shard.id, object.get_id(), &self.context.platform.clock);
+        let (shard, object_id, clock) = (self.shard.id, object.get_id(), &self.parent.node.platform.clock);
         let marker = UploadMarker { shard, object_id, started_at: clock.get_wall_time() };
         if self.markers.is_empty() {
             self.first_upload_time = clock.get_monotonic_time();
         }
         self.markers.push(marker);
         self.unsent_object = Some(object_id);
-        self.context.write_marker(marker).await?;
+        self.parent.upload_markers.write_marker(marker).await?;
         let (bytes, extents) = object.finish();
         self.report.written_objects += 1;
         let path = get_object_path(shard, object_id);
         // Peers refill a damaged private object.
-        let parity_length =
-            if self.context.is_shared { self.context.write_parity(&path, bytes.clone()).await? } else { 0 };
+        let parity_length = if self.parent.node.is_shared {
+            self.parent.object_repairer.write_parity(&path, bytes.clone()).await?
+        } else {
+            0
+        };
         let object_length = bytes.get_length() as u64;
         self.unsent_object = None;
-        let name = Arc::new(self.context.objects.write_verified(path, bytes).await?);
+        let name = Arc::new(self.parent.node.objects.write_verified(path, bytes).await?);
         for mut extent in extents {
             extent.object = name.clone();
             extent.byte_count += extent.byte_count * parity_length / object_length;
@@ -250,13 +303,13 @@ impl ShardWriter<'_> {
         let (entry, report) = (std::mem::take(&mut self.entry), std::mem::take(&mut self.report));
         if !entry.extents.is_empty() {
             let bytes = encode_envelope(&entry);
-            let expiry_guard = self.context.expiry_lock.read().await;
+            let expiry_guard = self.parent.expiry_lock.read().await;
             let (plan, catalog_digest) =
                 (self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()), sha256(&[&bytes]));
             if let Some(plan) = plan {
                 let batch =
                     ExpiryBatch { shard: self.shard.id, plan: plan.clone(), counts: report.expiry, catalog_digest };
-                self.context.cluster.record_expiry(batch).await.map_err(ArchiveError::Retention)?;
+                self.parent.node.cluster.record_expiry(batch).await.map_err(ArchiveError::Retention)?;
             }
             if self.get_upload_age_ns() >= COMMIT_TIMEOUT_NS {
                 let reason = "the first upload is so old that it may be deleted as an orphan".into();
@@ -264,11 +317,11 @@ impl ShardWriter<'_> {
             }
             // Even a request that fails may have created the entry.
             let markers = std::mem::take(&mut self.markers);
-            self.context.commit_entry(self.shard.id, bytes).await?;
-            self.context.committed_expiries.lock().extend(plan.map(|_| (self.shard.id, catalog_digest)));
+            self.parent.catalog.commit_entry(self.shard.id, bytes).await?;
+            self.parent.committed_expiries.lock().extend(plan.map(|_| (self.shard.id, catalog_digest)));
             drop(expiry_guard);
             for marker in markers {
-                self.context.objects.delete(&marker.to_path()).await?;
+                self.parent.node.objects.delete(&marker.to_path()).await?;
             }
         }
         // Without a shared archive every replica deletes the same events, and one counts them.

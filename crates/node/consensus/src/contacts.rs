@@ -5,11 +5,14 @@
 //! newest state that a peer has reported.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cbb_control_state::{ControlState, Node, NodeStatus};
 use cbb_protocol::Peer;
+use parking_lot::Mutex;
 
 use crate::member::Member;
+use crate::transport::Transport;
 
 /// Returns the address of `node` and the keys with which it may authenticate.
 pub fn get_contact(node: &Node) -> Peer {
@@ -60,13 +63,29 @@ pub(crate) fn merge_contacts<'a>(state: &ControlState, hints: impl IntoIterator<
     contacts.into_values().collect()
 }
 
-impl Member {
+/// Keeps the contacts of the transport current.
+pub(crate) struct ContactTable {
+    member: Arc<Member>,
+    transport: Arc<dyn Transport>,
+    /// `None` once the node has caught up.
+    contact_hints: Mutex<Option<ContactHints>>,
+}
+
+impl ContactTable {
+    pub fn new(member: &Arc<Member>, transport: &Arc<dyn Transport>, seeds: Vec<Peer>) -> Arc<Self> {
+        Arc::new(Self {
+            member: member.clone(),
+            transport: transport.clone(),
+            contact_hints: Some(ContactHints::new(seeds)).into(),
+        })
+    }
+
     /// Passes the present contacts to the transport.
     pub fn update_contacts(&self) {
         // The lock orders concurrent updates, so the last one has the newest state.
         let hints = self.contact_hints.lock();
-        let state = self.get_state();
-        self.transport.set_contacts(merge_contacts(&state, hints.iter().flat_map(|it| it.iter_at(state.version))));
+        let state = self.member.get_state();
+        self.transport.set_contacts(merge_contacts(&state, hints.iter().flat_map(|hint| hint.iter_at(state.version))));
     }
 
     /// Notes that a peer's state at `version` has `members`.
@@ -83,7 +102,7 @@ impl Member {
     /// Waits until the state is as new as every hint, and discards the hints.
     pub async fn discard_contact_hints(&self) {
         let version = self.contact_hints.lock().as_ref().map_or(0, |hints| hints.reported_version);
-        self.store.wait_for_version(version).await;
+        self.member.store.wait_for_version(version).await;
         *self.contact_hints.lock() = None;
         self.update_contacts();
     }

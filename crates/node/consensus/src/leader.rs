@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::placement::{ClusterHealth, choose_voters, plan_changes};
+use cbb_control_state::placement::{ClusterHealth, choose_voters, plan_changes, plan_replica_groups};
 use cbb_control_state::{Command, ControlState, NodeStatus};
 use cbb_format::NodeId;
 use cbb_platform::WorkClass;
@@ -12,8 +12,10 @@ use futures::future::join_all;
 use openraft::{ChangeMembers, EmptyNode};
 use tokio::time::Instant;
 
+use crate::liveness::Liveness;
 use crate::member::Member;
 use crate::messages::RpcError;
+use crate::moves::ShardMover;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that has been silent for this long is marked down in the control state.
@@ -24,11 +26,11 @@ const LEADER_ACTOR: &str = "cbb.leader";
 
 /// The start of the period in which this node has been the leader without a pause. Silence before
 /// that says nothing about another node.
-struct Tenure {
+struct LeadershipPeriod {
     since: Instant,
 }
 
-impl Tenure {
+impl LeadershipPeriod {
     /// Waits for the next round in which `member` is the leader.
     async fn wait_for_round(&mut self, member: &Member) {
         loop {
@@ -42,38 +44,50 @@ impl Tenure {
         }
     }
 
-    fn get_silence(&self, member: &Member, node: NodeId) -> Duration {
-        match node == member.id {
+    fn get_silence(&self, tasks: &LeaderTasks, node: NodeId) -> Duration {
+        match node == tasks.member.id {
             true => Duration::ZERO,
-            false => member.liveness.get_last_contact(node).map_or(self.since, |time| time.max(self.since)).elapsed(),
+            false => tasks.liveness.get_last_contact(node).map_or(self.since, |time| time.max(self.since)).elapsed(),
         }
     }
 
-    fn assess_health(&self, member: &Member, state: &ControlState) -> ClusterHealth {
+    fn assess_health(&self, tasks: &LeaderTasks, state: &ControlState) -> ClusterHealth {
         let grace = Duration::from_secs(state.settings.replacement_grace_seconds).max(DOWN_TIMEOUT);
         let nodes = || state.nodes.iter_members().map(|node| node.id);
         ClusterHealth {
-            live: nodes().filter(|node| *node == member.id || member.liveness.has_heard_recently(*node)).collect(),
-            dead: nodes().filter(|node| self.get_silence(member, *node) > grace).collect(),
-            unwritable: nodes().filter(|node| member.is_node_unwritable(*node)).collect(),
+            live: nodes().filter(|node| *node == tasks.member.id || tasks.liveness.has_heard_recently(*node)).collect(),
+            dead: nodes().filter(|node| self.get_silence(tasks, *node) > grace).collect(),
+            unwritable: nodes().filter(|node| tasks.liveness.is_node_unwritable(*node)).collect(),
         }
     }
 }
 
-impl Member {
+/// The tasks that act only while this node is the leader.
+pub(crate) struct LeaderTasks {
+    member: Arc<Member>,
+    liveness: Arc<Liveness>,
+    mover: Arc<ShardMover>,
+}
+
+impl LeaderTasks {
+    pub fn new(member: &Arc<Member>, liveness: &Arc<Liveness>, mover: &Arc<ShardMover>) -> Arc<Self> {
+        Arc::new(Self { member: member.clone(), liveness: liveness.clone(), mover: mover.clone() })
+    }
+
     /// Proposes node state and placement changes while this node is the leader.
     pub async fn manage_placement(self: Arc<Self>) {
-        let mut tenure = Tenure { since: Instant::now() };
+        let mut period = LeadershipPeriod { since: Instant::now() };
         // The inputs for which the planner last found nothing to do.
         let mut settled: Option<(Arc<ControlState>, ClusterHealth)> = None;
         let mut lost_since = BTreeMap::new();
+        let job = self.member.platform.jobs.register("placement", "a change of the cluster's layout has failed");
         loop {
-            tenure.wait_for_round(&self).await;
-            let state = self.get_state();
-            let mut health = tenure.assess_health(&self, &state);
-            health.live.retain(|node| self.is_node_serving(*node));
-            let mut commands = self.list_node_changes(&tenure, &state, &health);
-            commands.extend(self.list_reactivations(&tenure, &state, &mut lost_since));
+            period.wait_for_round(&self.member).await;
+            let state = self.member.get_state();
+            let mut health = period.assess_health(&self, &state);
+            health.live.retain(|node| self.liveness.is_node_serving(*node));
+            let mut commands = self.list_node_changes(&period, &state, &health);
+            commands.extend(self.list_reactivations(&period, &state, &mut lost_since));
             // An earlier leader has left these.
             commands.extend(state.announced_moves.list_withdrawals().map(Command::Move));
             let is_settled = settled.as_ref().is_some_and(|(old_state, old_health)| {
@@ -82,15 +96,21 @@ impl Member {
                     && old_state.settings == state.settings
                     && *old_health == health
             });
+            // Enrolment uses the groups, so they do not wait for a round without other changes.
+            if !is_settled {
+                commands.extend(plan_replica_groups(&state));
+            }
             if commands.is_empty() && !is_settled {
                 let inputs = (state.clone(), health.clone());
-                commands = self.platform.run_blocking(WorkClass::Reserved, move || plan_changes(&state, &health)).await;
+                commands =
+                    self.member.platform.run_blocking(WorkClass::Reserved, move || plan_changes(&state, &health)).await;
                 settled = commands.is_empty().then_some(inputs);
-                let state = self.get_state();
+                let state = self.member.get_state();
                 let can_assign_ids = state.lineage.is_checked() && state.find_open_gap().is_none();
                 commands.retain(|command| !command.assigns_id() || can_assign_ids);
             }
-            let results = join_all(commands.iter().map(|command| self.change_layout(command.clone()))).await;
+            let results = join_all(commands.iter().map(|command| self.mover.change_layout(command.clone()))).await;
+            job.record_result(&results.iter().try_for_each(|result| result.as_ref().map(drop)));
             for (command, result) in commands.iter().zip(results) {
                 match result {
                     Ok(_) => tracing::info!(?command, "changed the cluster layout"),
@@ -102,16 +122,21 @@ impl Member {
         }
     }
 
-    fn list_node_changes(&self, tenure: &Tenure, state: &ControlState, health: &ClusterHealth) -> Vec<Command> {
-        let time = self.platform.clock.get_wall_time();
+    fn list_node_changes(
+        &self,
+        period: &LeadershipPeriod,
+        state: &ControlState,
+        health: &ClusterHealth,
+    ) -> Vec<Command> {
+        let time = self.member.platform.clock.get_wall_time();
         let mut commands = Vec::new();
         for node in state.nodes.iter_members() {
             let is_live = health.live.contains(&node.id);
-            // Enrolment places new shards on a node that is marked down only if there is no other.
+            // Enrolment places new shards on a node that is marked down only if no other node is available.
             let is_unwritable = health.unwritable.contains(&node.id);
             if is_live && !is_unwritable && node.down_since.is_some() {
                 commands.push(Command::SetNodeDown { node: node.id, down_since: None });
-            } else if node.down_since.is_none() && (is_unwritable || tenure.get_silence(self, node.id) > DOWN_TIMEOUT) {
+            } else if node.down_since.is_none() && (is_unwritable || period.get_silence(self, node.id) > DOWN_TIMEOUT) {
                 let down_since = Some(time.saturating_sub(DOWN_TIMEOUT.as_nanos() as i64));
                 commands.push(Command::SetNodeDown { node: node.id, down_since });
             }
@@ -123,7 +148,7 @@ impl Member {
     /// leader first saw its status. Earlier contact can precede the declaration.
     fn list_reactivations(
         &self,
-        tenure: &Tenure,
+        period: &LeadershipPeriod,
         state: &ControlState,
         lost_since: &mut BTreeMap<NodeId, Instant>,
     ) -> Vec<Command> {
@@ -131,10 +156,10 @@ impl Member {
         let previous = std::mem::take(lost_since);
         for node in state.nodes.iter_members().filter(|node| node.status == NodeStatus::Lost) {
             let since =
-                previous.get(&node.id).copied().filter(|&since| since > tenure.since).unwrap_or_else(Instant::now);
+                previous.get(&node.id).copied().filter(|&since| since > period.since).unwrap_or_else(Instant::now);
             lost_since.insert(node.id, since);
-            if node.id == self.id || self.liveness.get_last_contact(node.id) > Some(since) {
-                let (time, actor) = (self.platform.clock.get_wall_time(), LEADER_ACTOR.to_owned());
+            if node.id == self.member.id || self.liveness.get_last_contact(node.id) > Some(since) {
+                let (time, actor) = (self.member.platform.clock.get_wall_time(), LEADER_ACTOR.to_owned());
                 commands.push(Command::SetNodeStatus { node: node.id, status: NodeStatus::Active, time, actor });
             }
         }
@@ -143,12 +168,12 @@ impl Member {
 
     /// Moves the votes to healthy nodes while this node is the leader.
     pub async fn manage_voters(self: Arc<Self>) {
-        let mut tenure = Tenure { since: Instant::now() };
+        let mut period = LeadershipPeriod { since: Instant::now() };
         loop {
-            tenure.wait_for_round(&self).await;
-            let state = self.get_state();
+            period.wait_for_round(&self.member).await;
+            let state = self.member.get_state();
             // A former voter whose vote is higher than the leader's refuses deltas. An election overtakes it.
-            let own_vote = self.log.lock().vote;
+            let own_vote = self.member.log.lock().vote;
             if self
                 .liveness
                 .get_highest_vote()
@@ -158,9 +183,9 @@ impl Member {
                 self.transfer_leadership(|_| true).await;
                 continue;
             }
-            let mut health = tenure.assess_health(&self, &state);
-            health.live.retain(|node| *node == self.id || self.liveness.can_vote(*node));
-            let membership = self.get_membership();
+            let mut health = period.assess_health(&self, &state);
+            health.live.retain(|node| *node == self.member.id || self.liveness.can_vote(*node));
+            let membership = self.member.get_membership();
             let configs = membership.get_joint_config();
             let voters = choose_voters(&state, &health, &configs.last().cloned().unwrap_or_default());
             let is_unchanged = configs[..] == [voters.clone()] && membership.nodes().count() == voters.len();
@@ -176,32 +201,36 @@ impl Member {
     }
 
     async fn change_voters(&self, voters: &BTreeSet<NodeId>) -> Result<(), RpcError> {
-        if !voters.contains(&self.id) && self.transfer_leadership(|node| voters.contains(&node)).await {
+        if !voters.contains(&self.member.id) && self.transfer_leadership(|node| voters.contains(&node)).await {
             return Ok(());
         }
-        let membership = self.get_membership();
+        let membership = self.member.get_membership();
         for node in voters.iter().filter(|node| membership.get_node(node).is_none()) {
             // The node follows by deltas already, so it need not catch up first.
-            self.raft.add_learner(*node, EmptyNode {}, false).await.map_err(RpcError::new)?;
+            self.member.raft.add_learner(*node, EmptyNode {}, false).await.map_err(RpcError::new)?;
         }
-        self.raft.change_membership(voters.clone(), false).await.map_err(RpcError::new)?;
-        let learners: BTreeSet<NodeId> = self.get_membership().membership().non_write_voter_ids().collect();
+        self.member.raft.change_membership(voters.clone(), false).await.map_err(RpcError::new)?;
+        let learners: BTreeSet<NodeId> = self.member.get_membership().membership().non_write_voter_ids().collect();
         if !learners.is_empty() {
-            self.raft.change_membership(ChangeMembers::RemoveNodes(learners), false).await.map_err(RpcError::new)?;
+            self.member
+                .raft
+                .change_membership(ChangeMembers::RemoveNodes(learners), false)
+                .await
+                .map_err(RpcError::new)?;
         }
         Ok(())
     }
 
     /// Asks a live voter that `is_eligible` accepts to take over, and returns whether one did.
     pub async fn transfer_leadership(&self, is_eligible: impl Fn(NodeId) -> bool) -> bool {
-        let successor = self.list_other_voters().into_iter().find(|node| {
+        let successor = self.member.list_other_voters().into_iter().find(|node| {
             is_eligible(*node) && self.liveness.has_heard_recently(*node) && self.liveness.can_vote(*node)
         });
-        let Some(successor) = successor.filter(|_| self.is_leader()) else {
+        let Some(successor) = successor.filter(|_| self.member.is_leader()) else {
             return false;
         };
-        let wait = self.raft.wait(Some(Duration::from_secs(1)));
-        self.raft.trigger().transfer_leader(successor).await.is_ok()
+        let wait = self.member.raft.wait(Some(Duration::from_secs(1)));
+        self.member.raft.trigger().transfer_leader(successor).await.is_ok()
             && wait.current_leader(successor, "leadership transfer").await.is_ok()
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_control_state::{ControlState, EraMark, NodeStatus};
 use cbb_format::{Finding, NodeId, RobotId};
 use cbb_protocol::Peer;
 use openraft::alias::SnapshotMetaOf;
@@ -13,10 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode, encode};
-use crate::outbox::LossDeclaration;
 use crate::raft::{CommandResults, LogId, Proposal, StoredMembership, Types, Vote};
-use crate::recovery::Floor;
-use crate::resynchronization::AppliedPosition;
 use crate::transport::Transport;
 
 /// Why a request got no response. Every request may be retried.
@@ -89,6 +87,7 @@ define_requests! {
     StoreAnnouncement => Option<bool>,
     StoreFindings => (),
     ReadContinuity => Option<AppliedPosition>,
+    FindAnswerChange => u64,
 }
 
 /// Raft's AppendEntries.
@@ -174,6 +173,14 @@ pub(crate) struct ReadLastIndex {
     pub needs_continuity: bool,
 }
 
+/// Asks a voter for the index of its last entry after `log_id` on which an answer can depend, or else that of `log_id`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FindAnswerChange {
+    pub log_id: LogId,
+    /// The era of the state at `log_id`.
+    pub era: u64,
+}
+
 /// Asks a voter for its position, if it has run since a checked era.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadContinuity;
@@ -187,7 +194,7 @@ pub(crate) struct Ping {
     pub vote: Option<Vote>,
 }
 
-/// Reads the receiver's version and its uncommitted findings, optionally those of one robot.
+/// Reads the receiver's version and its uncommitted findings. With `robot`, reads only the findings about that robot.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadOutbox {
     pub robot: Option<RobotId>,
@@ -202,3 +209,47 @@ pub(crate) struct StoreAnnouncement {
 /// Asks the receiver to keep these findings durably until the control state has them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoreFindings(pub Vec<Finding>);
+
+/// An operator's statement that a node's data is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LossDeclaration {
+    pub node: NodeId,
+    pub time: i64,
+    pub actor: String,
+}
+
+impl LossDeclaration {
+    pub fn is_recorded(&self, state: &ControlState) -> bool {
+        state.nodes.get(self.node).is_some_and(|node| {
+            node.status.is_gone()
+                || node
+                    .status_history
+                    .iter()
+                    .any(|change| change.status == NodeStatus::Lost && change.time == self.time)
+        })
+    }
+}
+
+/// The highest vote and log id that a node has acknowledged, or can have before its start.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+}
+
+impl Floor {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            vote: self.vote.into_iter().chain(other.vote).max_by_key(|vote| vote.leader_id),
+            last_log_id: self.last_log_id.max(other.last_log_id),
+        }
+    }
+}
+
+/// The end of what a node has applied.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct AppliedPosition {
+    pub log_id: Option<LogId>,
+    /// `None` before the first era. Log ids alone repeat after a rollback.
+    pub head: Option<EraMark>,
+}

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{
-    Command, CommandError, ControlState, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus,
+    Command, CommandError, FindingRecord, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus,
     validate_name,
 };
 use cbb_format::{Finding, FindingId, FindingKind, NodeId, RobotId};
@@ -16,10 +16,13 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::journal::JournalState;
+use crate::ControlError;
+use crate::journal::{Journal, JournalState};
+use crate::liveness::Liveness;
 use crate::member::Member;
-use crate::messages::{Probe, ReadOutbox, StoreFindings};
-use crate::{ControlError, FindingList};
+use crate::messages::{LossDeclaration, Probe, ReadOutbox, StoreFindings};
+use crate::peer_client::PeerClient;
+use crate::proposer::Proposer;
 
 /// The name of the outbox's file in the control directory.
 pub(crate) const OUTBOX_FILE_NAME: &str = "outbox.log";
@@ -38,26 +41,6 @@ const MAX_CONCURRENT_PEERS: usize = 64;
 
 /// How many peers are asked to store a pending finding.
 const FINDING_PEER_COUNT: usize = 2;
-
-/// An operator's statement that a node's data is gone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LossDeclaration {
-    pub node: NodeId,
-    pub time: i64,
-    pub actor: String,
-}
-
-impl LossDeclaration {
-    fn is_recorded(&self, state: &ControlState) -> bool {
-        state.nodes.get(self.node).is_some_and(|node| {
-            node.status.is_gone()
-                || node
-                    .status_history
-                    .iter()
-                    .any(|change| change.status == NodeStatus::Lost && change.time == self.time)
-        })
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum OutboxRecord {
@@ -93,7 +76,7 @@ impl Outbox {
         self.declarations.values().cloned().collect()
     }
 
-    fn has_room_for(&self, finding: &Finding) -> bool {
+    fn has_capacity_for(&self, finding: &Finding) -> bool {
         let quota = if self.findings.len() < PENDING_FINDING_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 };
         self.finding_counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < quota)
     }
@@ -129,7 +112,32 @@ impl JournalState for Outbox {
     }
 }
 
-impl Member {
+/// Fills the outbox, copies its contents to peers, and proposes them.
+pub(crate) struct OutboxService {
+    member: Arc<Member>,
+    liveness: Arc<Liveness>,
+    client: Arc<PeerClient>,
+    proposer: Arc<Proposer>,
+    pub journal: Arc<Journal<Outbox>>,
+}
+
+impl OutboxService {
+    pub fn new(
+        member: &Arc<Member>,
+        liveness: &Arc<Liveness>,
+        client: &Arc<PeerClient>,
+        proposer: &Arc<Proposer>,
+        journal: &Arc<Journal<Outbox>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            member: member.clone(),
+            liveness: liveness.clone(),
+            client: client.clone(),
+            proposer: proposer.clone(),
+            journal: journal.clone(),
+        })
+    }
+
     /// Adds `finding` to the outbox unless it is known or over the quota.
     pub fn queue_finding(&self, mut finding: Finding) {
         for text in [&mut finding.detail, &mut finding.submitted_by] {
@@ -138,34 +146,40 @@ impl Member {
         finding.evidence.truncate(Finding::MAX_EVIDENCE_BYTES);
         let (id, report_id) = (finding.get_id(), finding.get_report_id());
         // A finding enters the state before it leaves the outbox, so read in this order.
-        if self.outbox.lock().findings.contains_key(&report_id) || self.get_state().findings.contains(&finding) {
+        if self.journal.lock().findings.contains_key(&report_id) || self.member.get_state().findings.contains(&finding)
+        {
             return;
         }
-        if !self.outbox.lock().has_room_for(&finding) || !self.get_state().findings.has_room_for(&finding) {
-            self.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
+        if !self.journal.lock().has_capacity_for(&finding)
+            || !self.member.get_state().findings.has_capacity_for(&finding)
+        {
+            self.member.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
             return;
         }
         tracing::warn!(%id, kind = ?finding.kind, robot = ?finding.robot, detail = ?finding.detail, "new finding");
-        self.stats.findings_reported.fetch_add(1, Ordering::Relaxed);
-        self.outbox.append(OutboxRecord::AddFinding(finding));
+        self.member.stats.findings_reported.fetch_add(1, Ordering::Relaxed);
+        self.journal.append(OutboxRecord::AddFinding(finding));
     }
 
     /// Makes the pending findings of a peer durable on this node.
     pub async fn store_findings(&self, findings: Vec<Finding>) -> Result<(), ControlError> {
         for finding in findings {
-            let is_pending = self.outbox.lock().findings.contains_key(&finding.get_report_id());
-            if !is_pending && !self.get_state().findings.contains(&finding) && self.outbox.lock().has_room_for(&finding)
+            let is_pending = self.journal.lock().findings.contains_key(&finding.get_report_id());
+            if !is_pending
+                && !self.member.get_state().findings.contains(&finding)
+                && self.journal.lock().has_capacity_for(&finding)
             {
-                self.outbox.append(OutboxRecord::AddFinding(finding));
+                self.journal.append(OutboxRecord::AddFinding(finding));
             }
         }
         self.sync_outbox().await
     }
 
-    /// Sends live peers the pending findings that none has stored, and waits briefly until one has.
+    /// Sends to live peers the pending findings that no peer has stored, and waits briefly until one peer has stored
+    /// them.
     pub async fn replicate_findings(&self) {
         let findings: Vec<Finding> = {
-            let outbox = self.outbox.lock();
+            let outbox = self.journal.lock();
             let unreplicated = outbox.findings.iter().filter(|(id, _)| !outbox.replicated_ids.contains(id));
             unreplicated.map(|(_, finding)| finding.clone()).take(MAX_FINDINGS_PER_MESSAGE).collect()
         };
@@ -180,31 +194,31 @@ impl Member {
             self.send_findings(vec![finding]).await;
         }
         match self.find_single_copy(report_id) {
-            Some(_) if self.get_state().nodes.count_members() > 1 => Err(ControlError::UnreplicatedFinding),
+            Some(_) if self.member.get_state().nodes.count_members() > 1 => Err(ControlError::UnreplicatedFinding),
             _ => Ok(()),
         }
     }
 
     fn find_single_copy(&self, report_id: FindingId) -> Option<Finding> {
-        let (state, outbox) = (self.get_state(), self.outbox.lock());
+        let (state, outbox) = (self.member.get_state(), self.journal.lock());
         let finding = outbox.findings.get(&report_id)?;
         (!outbox.replicated_ids.contains(&report_id) && !state.findings.contains(finding)).then(|| finding.clone())
     }
 
     async fn send_findings(&self, findings: Vec<Finding>) {
-        let mut peers = Vec::from_iter(self.get_state().nodes.iter_members().map(|node| node.id));
-        peers.retain(|node| *node != self.id && self.liveness.has_heard_recently(*node));
-        peers.sort_by_cached_key(|node| self.is_node_unwritable(*node));
+        let mut peers = Vec::from_iter(self.member.get_state().nodes.iter_members().map(|node| node.id));
+        peers.retain(|node| *node != self.member.id && self.liveness.has_heard_recently(*node));
+        peers.sort_by_cached_key(|node| self.liveness.is_node_unwritable(*node));
         peers.truncate(FINDING_PEER_COUNT);
-        let calls = peers.into_iter().map(|node| self.call(node, StoreFindings(findings.clone()), PEER_TIMEOUT));
+        let calls = peers.into_iter().map(|node| self.client.call(node, StoreFindings(findings.clone()), PEER_TIMEOUT));
         if FuturesUnordered::from_iter(calls).any(|result| std::future::ready(result.is_ok())).await {
-            let Outbox { findings: pending, replicated_ids, .. } = &mut *self.outbox.lock();
+            let Outbox { findings: pending, replicated_ids, .. } = &mut *self.journal.lock();
             replicated_ids.extend(findings.iter().map(Finding::get_report_id).filter(|id| pending.contains_key(id)));
         }
     }
 
     pub async fn sync_outbox(&self) -> Result<(), ControlError> {
-        let result = tokio::time::timeout(SYNC_TIMEOUT, self.outbox.sync()).await;
+        let result = tokio::time::timeout(SYNC_TIMEOUT, self.journal.sync()).await;
         result.map_err(|_| ControlError::storage(OUTBOX_FILE_NAME, format!("no sync within {SYNC_TIMEOUT:?}")))
     }
 
@@ -212,16 +226,16 @@ impl Member {
     pub async fn drain_outbox(self: Arc<Self>) {
         loop {
             tokio::time::sleep(DRAIN_INTERVAL).await;
-            let state = self.get_state();
+            let state = self.member.get_state();
             let (findings, declarations) = {
-                let outbox = self.outbox.lock();
+                let outbox = self.journal.lock();
                 (outbox.list_findings(None), outbox.list_declarations())
             };
             let mut pending = Vec::new();
             for declaration in declarations {
                 let removal = OutboxRecord::RemoveDeclaration(declaration.node);
                 if declaration.is_recorded(&state) {
-                    self.outbox.append(removal);
+                    self.journal.append(removal);
                 } else {
                     let LossDeclaration { node, time, actor } = declaration;
                     let change = Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor };
@@ -233,11 +247,11 @@ impl Member {
                 let removal = OutboxRecord::RemoveFinding(finding.get_report_id());
                 (Command::ReportFinding(Box::new(finding)), removal)
             }));
-            if !self.has_leader() {
+            if !self.liveness.has_leader() {
                 self.replicate_findings().await;
                 continue;
             }
-            let mut proposals = join_all(pending.iter().map(|(command, _)| self.proposals.submit(command)));
+            let mut proposals = join_all(pending.iter().map(|(command, _)| self.proposer.submit(command)));
             let results = loop {
                 match tokio::time::timeout(COMMIT_TIMEOUT, &mut proposals).await {
                     Ok(results) => break results,
@@ -247,12 +261,12 @@ impl Member {
             for ((command, removal), result) in pending.into_iter().zip(results) {
                 // Other pending findings can have used up the quota.
                 if let (Command::ReportFinding(finding), Ok(_)) = (&command, &result)
-                    && !self.get_state().findings.contains(finding)
+                    && !self.member.get_state().findings.contains(finding)
                 {
-                    self.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
+                    self.member.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
                 }
                 if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
-                    self.outbox.append(removal);
+                    self.journal.append(removal);
                 }
             }
         }
@@ -264,11 +278,11 @@ impl Member {
         create_message: impl Fn() -> M,
         is_included: impl Fn(NodeId) -> bool,
     ) -> Vec<(NodeId, Option<M::Response>)> {
-        let state = self.get_state();
+        let state = self.member.get_state();
         let calls: Vec<_> = (state.nodes.iter_members().map(|node| node.id))
             .filter(|node| is_included(*node))
             .map(|node| {
-                let call = self.call(node, create_message(), PEER_TIMEOUT);
+                let call = self.client.call(node, create_message(), PEER_TIMEOUT);
                 async move { (node, call.await.ok()) }
             })
             .collect();
@@ -276,7 +290,7 @@ impl Member {
     }
 
     pub async fn list_findings(&self, robot: Option<RobotId>) -> FindingList {
-        let responses = self.call_members(|| ReadOutbox { robot }, |node| self.is_node_live(node)).await;
+        let responses = self.call_members(|| ReadOutbox { robot }, |node| self.liveness.is_node_live(node)).await;
         let (mut version, mut pending, mut node_versions) = (0, BTreeMap::new(), BTreeMap::new());
         for (node, response) in responses {
             let Some((node_version, findings)) = response else {
@@ -290,8 +304,8 @@ impl Member {
             node_versions.insert(node, node_version);
         }
         // A finding that has just left a peer's outbox is in that peer's version of the state.
-        let _ = tokio::time::timeout(PEER_TIMEOUT, self.store.wait_for_version(version)).await;
-        let state = self.get_state();
+        let _ = tokio::time::timeout(PEER_TIMEOUT, self.member.store.wait_for_version(version)).await;
+        let state = self.member.get_state();
         pending.retain(|id, _| state.findings.get(id).is_none());
         FindingList {
             recorded: match robot {
@@ -310,14 +324,14 @@ impl Member {
 
     /// Whether the control state or a pending declaration says that the data of `node` is gone.
     pub fn is_declared_lost(&self, node: NodeId) -> bool {
-        self.outbox.lock().declarations.contains_key(&node) || self.get_state().nodes.is_gone(node)
+        self.journal.lock().declarations.contains_key(&node) || self.member.get_state().nodes.is_gone(node)
     }
 
     pub async fn save_loss_declaration(&self, declaration: LossDeclaration) {
-        let is_known = self.outbox.lock().declarations.contains_key(&declaration.node);
-        if !is_known && !declaration.is_recorded(&self.get_state()) {
+        let is_known = self.journal.lock().declarations.contains_key(&declaration.node);
+        if !is_known && !declaration.is_recorded(&self.member.get_state()) {
             tracing::warn!(node = %declaration.node, actor = ?declaration.actor, "an operator declared a node lost");
-            self.outbox.append(OutboxRecord::AddDeclaration(declaration));
+            self.journal.append(OutboxRecord::AddDeclaration(declaration));
         }
         // A node whose disk fails does not vote, so it cannot act on an unsynced declaration.
         let _ = self.sync_outbox().await;
@@ -325,9 +339,9 @@ impl Member {
 
     /// Fails if `node` is unknown or answers.
     pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
-        let state = self.get_state();
+        let state = self.member.get_state();
         let name = &state.nodes.get(node).ok_or_else(|| CommandError::not_found("node", node))?.name;
-        if self.call(node, Probe { version: state.version }, PEER_TIMEOUT).await.is_ok() {
+        if self.client.call(node, Probe { version: state.version }, PEER_TIMEOUT).await.is_ok() {
             let message = format!("node {name} is running; drain it, or stop it before declaring it lost");
             return Err(CommandError::Conflict(message).into());
         }
@@ -338,10 +352,31 @@ impl Member {
     pub async fn declare_lost(&self, node: NodeId, actor: String) -> Result<Vec<NodeId>, ControlError> {
         validate_name("actor", &actor)?;
         self.check_stopped(node).await?;
-        let declaration = LossDeclaration { node, time: self.platform.clock.get_wall_time(), actor };
+        let declaration = LossDeclaration { node, time: self.member.platform.clock.get_wall_time(), actor };
         self.save_loss_declaration(declaration.clone()).await;
         self.sync_outbox().await?;
         let responses = self.call_members(|| declaration.clone(), |member| member != node).await;
         Ok(responses.into_iter().filter_map(|(member, response)| response.map(|()| member)).collect())
     }
+
+    /// Returns the declarations that the control state does not have yet.
+    pub fn list_loss_declarations(&self) -> Vec<LossDeclaration> {
+        self.journal.lock().list_declarations()
+    }
+
+    /// Returns the findings in this node's outbox, or those that concern `robot`.
+    pub fn list_pending_findings(&self, robot: Option<RobotId>) -> Vec<Finding> {
+        self.journal.lock().list_findings(robot)
+    }
+}
+
+/// The findings of a cluster.
+#[derive(Clone, Debug)]
+pub struct FindingList {
+    /// The findings in the control state, oldest first.
+    pub recorded: Vec<Arc<FindingRecord>>,
+    /// The findings that are so far only in the outboxes of nodes.
+    pub pending: Vec<Finding>,
+    /// The nodes whose outboxes could not be read, or whose control state this node has not reached.
+    pub unreachable_nodes: Vec<NodeId>,
 }

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
-use cbb_control_state::{Command, ControlState, GapCause, LineageCommand, Position};
+use cbb_control_state::{ControlState, GapCause, Position};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::ControlError;
+use crate::confirmation::VersionConfirmer;
 use crate::encoding::{decode, encode};
 use crate::member::Member;
+use crate::proposer::Proposer;
 
 const FORMAT_VERSION: u8 = 1;
 const TAG_BYTES: usize = 32;
@@ -37,16 +39,30 @@ pub fn open_position(state: &ControlState, bytes: &[u8]) -> Option<Position> {
     decode(body.strip_prefix(&[FORMAT_VERSION])?).ok()
 }
 
-/// The latest presented position of each era that this node's state lacks. A node that is cut off cannot tell a later
-/// position from one of a lost history.
-#[derive(Default)]
-pub(crate) struct PositionQueue {
+/// Reports the positions that this node's state lacks.
+pub(crate) struct PositionReporter {
+    member: Arc<Member>,
+    proposer: Arc<Proposer>,
+    confirmer: Arc<VersionConfirmer>,
+    /// For each era that this node's state lacks, the latest position that was presented to this node. A node that is
+    /// cut off cannot tell whether such a position is merely newer than its state, or belongs to a lost history.
     positions: Mutex<BTreeMap<u64, (Position, GapCause)>>,
     has_position: Notify,
 }
 
-impl PositionQueue {
-    pub fn push(&self, position: Position, cause: GapCause) {
+impl PositionReporter {
+    pub fn new(member: &Arc<Member>, proposer: &Arc<Proposer>, confirmer: &Arc<VersionConfirmer>) -> Arc<Self> {
+        Arc::new(Self {
+            member: member.clone(),
+            proposer: proposer.clone(),
+            confirmer: confirmer.clone(),
+            positions: Default::default(),
+            has_position: Notify::new(),
+        })
+    }
+
+    /// Queues `position` for [`Self::report_queued_positions`].
+    pub fn queue_position(&self, position: Position, cause: GapCause) {
         let mut positions = self.positions.lock();
         let has_space = positions.len() < MAX_QUEUED_ERAS;
         if positions.get(&position.head.era).map_or(has_space, |(known, _)| known.head.version < position.head.version)
@@ -55,35 +71,28 @@ impl PositionQueue {
             self.has_position.notify_one();
         }
     }
-}
-
-impl Member {
-    pub fn create_position_report(&self, position: Position, cause: GapCause) -> Command {
-        let (position, time) = (Box::new(position), self.platform.clock.get_wall_time());
-        Command::Lineage(LineageCommand::ReportPosition { position, cause, node: self.id, time })
-    }
 
     /// As [`crate::Control::report_position`].
     pub async fn report_position(&self, position: Position, cause: GapCause) -> Result<(), ControlError> {
-        if !self.get_state().accounts_for(&position) {
-            self.confirm_version().await?;
+        if !self.member.get_state().accounts_for(&position) {
+            self.confirmer.confirm_version().await?;
         }
-        if !self.get_state().accounts_for(&position) {
+        if !self.member.get_state().accounts_for(&position) {
             tracing::error!(?cause, head = ?position.head, "the control state lacks a position that was committed");
-            self.proposals.submit(&self.create_position_report(position, cause)).await?;
+            self.proposer.submit(&self.member.create_position_report(position, cause)).await?;
         }
         Ok(())
     }
 
     pub async fn report_queued_positions(self: Arc<Self>) {
         loop {
-            let first = self.queued_positions.positions.lock().pop_first();
+            let first = self.positions.lock().pop_first();
             let Some((_, (position, cause))) = first else {
-                self.queued_positions.has_position.notified().await;
+                self.has_position.notified().await;
                 continue;
             };
             if self.report_position(position.clone(), cause.clone()).await.is_err() {
-                self.queued_positions.push(position, cause);
+                self.queue_position(position, cause);
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }

@@ -1,22 +1,22 @@
 //! Batches a node's commands and forwards them to the leader, exactly once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_control_state::{Command, CommandError, Outcome};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use crate::ControlError;
 use crate::encoding::encode;
+use crate::liveness::Liveness;
 use crate::member::Member;
-use crate::messages::{ConfirmVersion, Propose, ReadLastIndex, RpcError};
+use crate::messages::{Propose, RpcError};
+use crate::peer_client::PeerClient;
 use crate::raft::{CommandResults, Proposal};
 
 /// The largest encoded command.
@@ -28,7 +28,6 @@ const TARGET_BATCH_BYTES: usize = 128 << 10;
 /// How long a command is retried while no batch commits. It covers an election.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 struct QueuedCommand {
@@ -37,14 +36,27 @@ struct QueuedCommand {
     reply: oneshot::Sender<Result<Outcome, ControlError>>,
 }
 
-/// The commands that wait for the batch in flight.
-#[derive(Default)]
-pub(crate) struct ProposalQueue {
+/// Commits the commands of this node.
+pub(crate) struct Proposer {
+    member: Arc<Member>,
+    liveness: Arc<Liveness>,
+    client: Arc<PeerClient>,
+    /// The commands that wait for the batch in flight.
     commands: Mutex<VecDeque<QueuedCommand>>,
     has_commands: Notify,
 }
 
-impl ProposalQueue {
+impl Proposer {
+    pub fn new(member: &Arc<Member>, liveness: &Arc<Liveness>, client: &Arc<PeerClient>) -> Arc<Self> {
+        Arc::new(Self {
+            member: member.clone(),
+            liveness: liveness.clone(),
+            client: client.clone(),
+            commands: Default::default(),
+            has_commands: Notify::new(),
+        })
+    }
+
     /// Queues `command` at once, and returns a future of its result.
     pub fn submit(&self, command: &Command) -> impl Future<Output = Result<Outcome, ControlError>> + use<> {
         let (reply, receiver) = oneshot::channel();
@@ -87,30 +99,31 @@ impl ProposalQueue {
         }
         batch
     }
-}
 
-impl Member {
     /// Commits the queued commands, one batch at a time and in order.
     pub async fn run_proposer(self: Arc<Self>) {
         let mut last_commit = Instant::now();
         loop {
-            let batch = self.proposals.take_batch();
+            let batch = self.take_batch();
             let Some(newest) = batch.last() else {
-                self.proposals.has_commands.notified().await;
+                self.has_commands.notified().await;
                 continue;
             };
             let deadline = newest.queued_at.max(last_commit) + PROPOSAL_TIMEOUT;
             let commands = batch.iter().map(|command| command.bytes.clone()).collect();
-            match self.commit_proposal(Proposal { id: self.platform.generate_random(), commands }, deadline).await {
+            match self
+                .commit_proposal(Proposal { id: self.member.platform.generate_random(), commands }, deadline)
+                .await
+            {
                 Ok(results) => {
                     last_commit = Instant::now();
-                    self.stats.commands_committed.fetch_add(batch.len() as u64, Ordering::Relaxed);
+                    self.member.stats.commands_committed.fetch_add(batch.len() as u64, Ordering::Relaxed);
                     for (command, result) in batch.into_iter().zip(results.iter()) {
                         let _ = command.reply.send(result.clone().map_err(Into::into));
                     }
                 }
                 Err(error) => {
-                    self.stats.commands_timed_out.fetch_add(batch.len() as u64, Ordering::Relaxed);
+                    self.member.stats.commands_timed_out.fetch_add(batch.len() as u64, Ordering::Relaxed);
                     for command in batch {
                         let _ = command.reply.send(Err(error.clone()));
                     }
@@ -124,10 +137,10 @@ impl Member {
         let mut last_error = RpcError::new("the leader did not commit the command in time");
         let attempts = async {
             loop {
-                match self.call_leader(Propose(proposal.clone()), ATTEMPT_TIMEOUT).await {
+                match self.client.call_leader(Propose(proposal.clone()), ATTEMPT_TIMEOUT).await {
                     Ok((version, results)) => {
                         last_error = RpcError(format!("version {version} is committed but has not reached this node"));
-                        self.store.wait_for_version(version).await;
+                        self.member.store.wait_for_version(version).await;
                         return results;
                     }
                     Err(error) => last_error = error,
@@ -136,66 +149,6 @@ impl Member {
             }
         };
         let result = tokio::time::timeout_at(deadline, attempts).await;
-        result.map_err(|_| self.describe_outage(last_error))
-    }
-
-    /// Returns a version that includes everything committed before the call, once this node has it.
-    pub async fn confirm_version(&self) -> Result<u64, ControlError> {
-        let confirmation = async {
-            // Fail at once during an outage, so that queries do not wait.
-            if self.get_leader().is_some_and(|leader| !self.is_node_live(leader)) {
-                return Err(RpcError::new("the leader does not answer"));
-            }
-            let (leader, request) = (self.get_leader().unwrap_or(self.id), ConfirmVersion(self.get_applied_position()));
-            let version = self.call_leader(request, CONFIRMATION_TIMEOUT).await?;
-            let version = version.filter(|_| !self.is_diverged()).ok_or_else(|| self.note_divergence(leader))?;
-            self.store.wait_for_version(version).await;
-            Ok(version)
-        };
-        let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await;
-        result.unwrap_or_else(|error| Err(RpcError::new(error))).map_err(|error| self.describe_outage(error))
-    }
-
-    /// Returns whether a majority of the voters has no log entry beyond this node's state. Every
-    /// committed entry is in the log of one of them, so the state is then the latest. If all of them end before
-    /// the state, they were rolled back.
-    pub async fn confirm_version_without_leader(&self) -> bool {
-        let (membership, version) = (self.get_membership(), self.get_state().version);
-        // An unapplied membership may never commit.
-        if membership.log_id().is_none_or(|log_id| log_id.index > version) || self.is_diverged() {
-            return false;
-        }
-        // Until a leader ends it, the era of an old disk still counts as checked.
-        let needs_continuity = self.era_check.needs_archive(&self.get_state());
-        let read_index = |voter| async move {
-            (voter, self.call(voter, ReadLastIndex { needs_continuity }, CONFIRMATION_TIMEOUT).await)
-        };
-        let mut replies: FuturesUnordered<_> = membership.voter_ids().map(read_index).collect();
-        let (mut confirming_voters, mut is_version_stored) = (BTreeSet::new(), false);
-        while let Some((voter, last_index)) = replies.next().await {
-            is_version_stored |= last_index.as_ref().is_ok_and(|index| *index == version);
-            confirming_voters.extend(last_index.is_ok_and(|index| index <= version).then_some(voter));
-            let has_majority =
-                |voters: &BTreeSet<_>| voters.intersection(&confirming_voters).count() > voters.len() / 2;
-            if is_version_stored && membership.get_joint_config().iter().all(has_majority) {
-                return true;
-            }
-        }
-        false
-    }
-
-    fn describe_outage(&self, error: RpcError) -> ControlError {
-        let state = self.get_state();
-        let awaited: Vec<&str> = (self.gate.list_awaited_peers().into_iter())
-            .filter_map(|id| Some(state.nodes.get(id)?.name.as_str()))
-            .collect();
-        ControlError::Unavailable(match awaited.is_empty() {
-            true => error.0,
-            false => format!(
-                "{error}; this node restarted and does not vote until it has heard from {}. If a node is gone \
-                 for good, run `cbb node declare-lost NAME`",
-                awaited.join(", ")
-            ),
-        })
+        result.map_err(|_| self.liveness.describe_outage(last_error))
     }
 }

@@ -13,8 +13,10 @@ impl ControlState {
         let new_findings = (earlier.findings.len()..).map_while(|index| self.findings.get_by_index(index));
         let reported_ids = new_findings.flat_map(|record| [record.finding.robot, record.finding.other_robot]);
         let located = self.fixed_locations.iter().filter(|&(&id, own)| own != earlier.get_fixed_locations(id));
+        let suspended = self.service_changes.iter().filter(|&(&id, own)| own != earlier.get_service_changes(id));
         let robots = reported_ids
             .chain(located.map(|(&id, _)| Some(id)))
+            .chain(suspended.map(|(&id, _)| Some(id)))
             .filter_map(|id| self.robots.get(id?))
             .chain(self.robots.iter_changed(&earlier.robots));
         let updated_sites = self.sites.iter().filter(|site| earlier.sites.get(site.id) != Some(site));

@@ -1,11 +1,25 @@
 //! The transitions of the control state.
+//!
+//! The submodules have the types that contain a [`Command`], or that one contains together with such a type. For example,
+//! an import carries the head of a log, and that head has the commands that wait to enter the log.
 
-use cbb_format::PublicKey;
-use cbb_format::{ChainId, Finding, FindingId, KeyId, NodeId, RobotId, ShardId, SiteId};
+pub(crate) mod imported_logs;
+pub(crate) mod imports;
+pub(crate) mod transparency;
+use cbb_format::{ChainId, Finding, FindingId, KeyId, NodeId, PublicKey, RobotId, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::PlacementSettings;
-use crate::*;
+use crate::placement::GroupCommand;
+use crate::placement_settings::PlacementSettings;
+use crate::revocation_heads::RevocationHeads;
+use crate::{
+    AccessCommand, Annotation, AttestedPeriod, CaseCommand, Enrollment, FixedLocation, HoldCommand, ImportCommand,
+    ImportedRobot, LineageCommand, MoveCommand, NewNode, NewSite, Node, NodeStatus, NodeUpdate, ReplicaSet,
+    RetentionCommand, RevocationHead, Robot, RobotChain, ShardRecovery, SiteInterval, SiteUpdate, TransparencyCommand,
+    TriggerCommand,
+};
+
+pub(crate) const MAX_HEADS_PER_COMMAND: usize = 4096;
 
 /// A change of the control state. Variants are encoded by position, so add new ones at the end.
 ///
@@ -121,13 +135,28 @@ pub enum Command {
     Lineage(LineageCommand),
     /// Changes the pending imports.
     Import(ImportCommand),
-    /// Adds a robot of another history to the robot that has its name and one of its chains or keys, or that has replaced
-    /// it. Otherwise registers it, as a namesake if its name is taken. Idempotent.
+    /// Merges a robot of another history into the registered robot that has the same name and a common chain or key, or
+    /// into the robot that has replaced the imported robot. Without such a robot, registers the imported robot, as a
+    /// namesake if its name is taken. Idempotent.
     ImportRobot(Box<ImportedRobot>),
     /// Records entries that precede a revocation. Idempotent.
     AddRevocationHeads(Vec<RevocationHead>),
     /// As `SetShardReplicas`, but a new replica may share its failure domain with one other replica.
     SetShardReplicasInTwoDomains { shard: ShardId, expected_epoch: u64, replicas: ReplicaSet },
+    /// Changes the replica groups, or the group to which a shard is moving.
+    Group(GroupCommand),
+    /// Changes the cases.
+    Case(CaseCommand),
+    /// Changes the triggers.
+    Trigger(TriggerCommand),
+    /// Makes `key`, which two histories have enrolled for different robots, open the connections of `robot`. Idempotent.
+    TransferRobotKey { robot: RobotId, key: KeyId },
+    /// Changes the definitions of the tables.
+    Table(crate::TableCommand),
+    /// Suspends or resumes `robot`. The resumption of a robot that is in service has no effect.
+    ChangeService { robot: RobotId, change: crate::ServiceChange },
+    /// Inserts `changes` into those of `robot`, in the order of their `since`. Idempotent.
+    MergeServiceChanges { robot: RobotId, changes: Vec<crate::ServiceChange> },
 }
 
 impl Command {
@@ -149,11 +178,14 @@ impl Command {
                 | Self::RegisterProvenChain { .. }
                 | Self::AddRobotKey { .. }
                 | Self::IntroduceRobotKey { .. }
+                | Self::TransferRobotKey { .. }
                 | Self::RevokeRobotKey { .. }
                 | Self::ReplaceRobotKeys { .. }
                 | Self::MoveRobot { .. }
                 | Self::RetireRobot { .. }
                 | Self::SetFixedLocation { .. }
+                | Self::ChangeService { .. }
+                | Self::MergeServiceChanges { .. }
                 | Self::AddNode(_)
                 | Self::JoinNode(_)
                 | Self::UpdateNode(_)
@@ -199,4 +231,30 @@ pub enum Outcome {
     Shard(ShardId),
     /// The outcomes of the parts of `Atomic`, in order.
     Atomic(Vec<Outcome>),
+}
+
+impl Command {
+    /// Whether the loss of the command, or of a part of it, can hide a robot, revive a credential or release data.
+    pub fn is_witnessed(&self) -> bool {
+        match self {
+            Self::Atomic(commands) => commands.iter().any(Self::is_witnessed),
+            Self::Hold(_) | Self::Trigger(crate::TriggerCommand::Create(_)) => true,
+            Self::Case(command) => command.changes_hold(),
+            Self::Retention(command) => !matches!(command, RetentionCommand::RecordExpiry(_)),
+            Self::Access(command) => {
+                matches!(command, AccessCommand::RevokeToken { .. } | AccessCommand::UseToken { .. })
+            }
+            Self::Lineage(command) => matches!(command, crate::LineageCommand::AcceptGap { .. }),
+            _ => self.changes_registry(),
+        }
+    }
+}
+
+impl RevocationHeads {
+    /// Returns the commands that add those of `heads` that this table lacks.
+    pub fn list_add_commands(&self, heads: impl IntoIterator<Item = RevocationHead>) -> Vec<Command> {
+        let mut merged = self.clone();
+        let missing = Vec::from_iter(heads.into_iter().filter(|head| merged.insert(*head)));
+        missing.chunks(MAX_HEADS_PER_COMMAND).map(|heads| Command::AddRevocationHeads(heads.to_vec())).collect()
+    }
 }

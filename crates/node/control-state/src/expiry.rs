@@ -1,6 +1,6 @@
 //! The commands that extend the expiry set.
 
-use cbb_expiry::{ExpiryChange, Release};
+use cbb_expiry::{ExpiryChange, Release, TypeSelection};
 use cbb_format::{ChainId, SequenceSet, StreamClass};
 
 use crate::{Command, CommandError, ControlState, RetentionCommand};
@@ -10,11 +10,13 @@ const COMMAND_BYTES: usize = 1 << 20;
 
 /// Returns an upper bound on the encoded size of `change`.
 fn estimate_length(change: &ExpiryChange) -> usize {
+    let count_name_bytes = |types: &TypeSelection| types.named_types.keys().map(|name| name.len() + 3).sum::<usize>();
     let (sequences, name_bytes) = match change {
-        ExpiryChange::Expire { ranges, .. } => {
-            (&ranges.sequences, ranges.types.named_types.keys().map(|name| name.len() + 3).sum())
-        }
+        ExpiryChange::Expire { ranges, .. } => (&ranges.sequences, count_name_bytes(&ranges.types)),
+        ExpiryChange::Erase { ranges, .. } => (&ranges.sequences, count_name_bytes(&ranges.types)),
+        ExpiryChange::SetPendingErasure { pending, .. } => (&pending.sequences, count_name_bytes(&pending.types)),
         ExpiryChange::Release { release, .. } => (&release.sequences, 0),
+        ExpiryChange::AddForeignDeletions { deletions, .. } => (&deletions.sequences, 0),
         ExpiryChange::AddDueRuns { runs, .. } => return 100 + 100 * runs.len(),
     };
     100 + name_bytes + 20 * sequences.get_ranges().len()
@@ -49,16 +51,31 @@ impl ControlState {
         releases.map(|release| ExpiryChange::Release { chain, release }).collect()
     }
 
-    /// Applies a command of retention, which also has the commands of the expiry set.
+    /// Applies a command of retention, which also has the commands of the expiry set and of erasures.
     pub(crate) fn apply_retention_command(&mut self, command: RetentionCommand) -> Result<(), CommandError> {
-        let RetentionCommand::ExtendExpirySet { policy_version, changes } = command else {
-            return self.retention.apply(command, &self.holds, &mut self.retention_grace);
+        let earlier = match command {
+            RetentionCommand::ChangeRulesWithGrace { time, .. }
+            | RetentionCommand::ChangeSiteRules { time: Some(time), .. } => Some((self.clone(), time)),
+            _ => None,
         };
-        if let Some(policy_version) = policy_version {
-            self.check_deletion()?;
-            self.retention.check_policy_version(policy_version, &self.holds)?;
+        match command {
+            RetentionCommand::ExtendExpirySet { policy_version, changes } => {
+                if let Some(policy_version) = policy_version {
+                    self.check_deletion()?;
+                    self.retention.check_policy_version(policy_version, &self.holds)?;
+                }
+                changes.into_iter().for_each(|change| _ = self.expiry_set.apply_change(change));
+            }
+            RetentionCommand::ChangeSiteRules { site, change, .. } => self.change_site_rules(site, &change)?,
+            RetentionCommand::CreateErasure(erasure) => self.erasures.insert(*erasure)?,
+            RetentionCommand::SetErasureEvaluation { id, evaluation } => {
+                self.erasures.set_evaluation(id, evaluation)?
+            }
+            command => self.retention.apply(command, &self.holds, &mut self.retention_grace)?,
         }
-        changes.into_iter().for_each(|change| _ = self.expiry_set.apply_change(change));
+        if let Some((earlier, time)) = earlier {
+            self.start_site_grace_periods(&earlier, time);
+        }
         Ok(())
     }
 }

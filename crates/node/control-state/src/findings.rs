@@ -102,7 +102,7 @@ impl Findings {
     }
 
     /// Whether the quota admits another finding with the robot and kind of `finding`.
-    pub fn has_room_for(&self, finding: &Finding) -> bool {
+    pub fn has_capacity_for(&self, finding: &Finding) -> bool {
         self.counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < self.get_quota())
     }
 
@@ -121,7 +121,7 @@ impl Findings {
         validate_length("finding evidence", finding.evidence.len(), Finding::MAX_EVIDENCE_BYTES)?;
         validate_length("finding detail", finding.detail.len(), MAX_NOTE_BYTES)?;
         validate_length("finding submitter", finding.submitted_by.len(), MAX_NOTE_BYTES)?;
-        if self.contains(&finding) || !self.has_room_for(&finding) {
+        if self.contains(&finding) || !self.has_capacity_for(&finding) {
             return Ok(());
         }
         let (id, index) = (finding.get_id(), self.records.len());

@@ -71,7 +71,8 @@ pub(crate) fn parse_map(text: &str) -> ParsedMap {
     map
 }
 
-/// Refuses a map that is in degrees, by one of its `crs` members `systems` or by the size of its polygons.
+/// Refuses a map whose coordinates are in degrees. It detects degrees by the map's `crs` members, which `systems`
+/// lists, or by the size of the polygons.
 fn check_units<'a>(map: &ZoneMap, mut systems: impl Iterator<Item = &'a Value>) -> Result<(), String> {
     let rings = map.get_zones().values().flatten().flat_map(|polygon| Vec::<Vec<Point>>::from(polygon.clone()));
     let is_in_degree_range = rings.flatten().flatten().all(|value| value.abs() <= MAX_LONGITUDE_MM);
@@ -91,8 +92,8 @@ impl Feature {
     fn get_name(&self) -> Result<Option<&str>, String> {
         let properties = || self.properties.iter().flatten().filter(|(_, value)| !value.is_null());
         let exact = NAME_PROPERTIES.iter().find_map(|name| properties().find(|(key, _)| key == name));
-        let similar =
-            properties().find(|(key, _)| NAME_PROPERTIES.iter().any(|it| key.trim().eq_ignore_ascii_case(it)));
+        let similar = properties()
+            .find(|(key, _)| NAME_PROPERTIES.iter().any(|property| key.trim().eq_ignore_ascii_case(property)));
         match (exact, similar) {
             (Some((key, value)), _) => value.as_str().map(Some).ok_or(format!("has {key}={value}; expected a string")),
             (None, Some((key, _))) => Err(format!("has the property {key:?}; expected \"zone\" or \"name\"")),

@@ -10,7 +10,11 @@ use crate::{CommandError, validate_name};
 
 /// The most holds, released ones included.
 pub const MAX_HOLD_COUNT: usize = 10_000;
-const MAX_HOLD_BYTES: usize = 64 << 10;
+pub(crate) const MAX_HOLD_BYTES: usize = 64 << 10;
+/// A hold keeps this much on each side, because a proof runs to the end of a leaf of the transparency log.
+pub const HOLD_MARGIN_NS: i64 = 5 * cbb_format::NANOSECONDS_PER_SECOND;
+/// Starts the name under which the hold of a case is listed.
+pub const CASE_HOLD_PREFIX: &str = "cbb.case.";
 
 /// What a hold keeps: the result of this query, and everything that its bundle needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +33,12 @@ pub struct HoldSelection {
     pub robots: Vec<String>,
     /// The selected event types; empty means all.
     pub types: Vec<String>,
+}
+
+impl HoldSelection {
+    pub(crate) fn count_text_bytes(&self) -> usize {
+        self.zones.iter().chain(&self.robots).chain(&self.types).map(|text| text.len() + 1).sum()
+    }
 }
 
 /// A named selection that must be kept.
@@ -87,9 +97,7 @@ impl Holds {
                         false => Err(CommandError::already_exists("hold", &hold.name)),
                     };
                 }
-                let HoldSelection { zones, robots, types, .. } = &hold.selection;
-                let texts = zones.iter().chain(robots).chain(types).chain([&hold.reason]);
-                let length: usize = texts.map(|text| text.len() + 1).sum();
+                let length = hold.selection.count_text_bytes() + hold.reason.len() + 1;
                 if length > MAX_HOLD_BYTES || self.0.len() >= MAX_HOLD_COUNT {
                     let reason =
                         format!("the limits are {MAX_HOLD_COUNT} holds, and {MAX_HOLD_BYTES} bytes of text in each");

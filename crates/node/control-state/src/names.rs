@@ -5,6 +5,9 @@ use crate::CommandError;
 /// The longest name of a site, zone, robot, node, label or failure domain.
 pub const MAX_NAME_BYTES: usize = 255;
 
+/// The prefix of the names of recorder and placeholder robots, which enrolment refuses.
+pub const RECORDER_NAME_PREFIX: &str = "cbb.";
+
 /// Checks that `name` is not empty, is within [`MAX_NAME_BYTES`], and has no control characters
 /// and no surrounding whitespace. `field` names the value in the error.
 pub fn validate_name(field: &str, name: &str) -> Result<(), CommandError> {
@@ -23,7 +26,7 @@ pub fn validate_name(field: &str, name: &str) -> Result<(), CommandError> {
 
 /// Returns `suffix` after the recorder's prefix, truncated to a valid name.
 pub(crate) fn format_recorder_name(suffix: &str) -> String {
-    let name = format!("{}{suffix}", crate::RECORDER_NAME_PREFIX);
+    let name = format!("{}{suffix}", RECORDER_NAME_PREFIX);
     name[..name.floor_char_boundary(MAX_NAME_BYTES)].trim_end().to_owned()
 }
 

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use cbb_format::NodeId;
-use cbb_format::PublicKey;
+use cbb_format::{NodeId, PublicKey};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::sites::validate_labels;
-use crate::{CommandError, ControlState, Labels, Site, validate_name};
+use crate::{CommandError, Labels, Site, validate_name};
 
 /// The role of a node in placement and in quorums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,7 +130,7 @@ pub struct Nodes {
     by_id: OrdMap<NodeId, Arc<Node>>,
     #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_key: OrdMap<PublicKey, NodeId>,
-    removed_count: usize,
+    pub(crate) removed_count: usize,
 }
 
 impl Nodes {
@@ -179,7 +178,7 @@ impl Nodes {
         self.get(id).ok_or_else(|| CommandError::not_found("node", id))
     }
 
-    fn get_member_mut(&mut self, id: NodeId) -> Result<&mut Node, CommandError> {
+    pub(crate) fn get_member_mut(&mut self, id: NodeId) -> Result<&mut Node, CommandError> {
         let node = self.by_id.get_mut(&id).ok_or_else(|| CommandError::not_found("node", id))?;
         if node.status == NodeStatus::Removed {
             return Err(CommandError::Conflict(format!("node {} is removed", node.name)));
@@ -279,41 +278,5 @@ impl Nodes {
     pub(crate) fn set_down(&mut self, id: NodeId, down_since: Option<i64>) -> Result<(), CommandError> {
         self.get_member_mut(id)?.down_since = down_since;
         Ok(())
-    }
-}
-
-impl ControlState {
-    pub(crate) fn set_node_status(
-        &mut self,
-        id: NodeId,
-        status: NodeStatus,
-        time: i64,
-        actor: String,
-    ) -> Result<(), CommandError> {
-        let previous_status = self.nodes.require(id)?.status;
-        if previous_status == status {
-            return Ok(());
-        }
-        validate_name("actor", &actor)?;
-        let node = self.nodes.get_member_mut(id)?;
-        node.status = status;
-        node.status_history.push(StatusChange { status, time, actor });
-        let name = node.name.clone();
-        self.nodes.removed_count += usize::from(status == NodeStatus::Removed);
-        match status {
-            NodeStatus::Active | NodeStatus::Lost => Ok(()),
-            NodeStatus::Draining => self
-                .shards
-                .iter_node(id)
-                .try_for_each(|shard| self.check_failure_domains(self.sites.require(shard.site)?)),
-            NodeStatus::Removed => match self.shards.iter_node(id).count() {
-                0 if self.nodes.count_members() > 0 => Ok(()),
-                0 => Err(CommandError::Conflict(format!("node {name} is the last member of the cluster"))),
-                shard_count => Err(CommandError::Conflict(format!(
-                    "node {name} still holds {shard_count} shard(s); drain it, or declare it lost, \
-                     and wait until they have moved"
-                ))),
-            },
-        }
     }
 }

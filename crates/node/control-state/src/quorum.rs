@@ -11,10 +11,10 @@ use cbb_format::NodeId;
 use crate::{Nodes, REPLICA_COUNT, ReplicaSet};
 
 impl Nodes {
-    /// Whether copies on `holders`, which are replicas of one shard, suffice for an acknowledgement.
+    /// Whether copies on `replica_nodes`, which are replicas of one shard, suffice for an acknowledgement.
     /// For example, of the replicas `a1`, `a2` and `b1` in the racks `a` and `b`, `a1` and `a2` do not suffice.
-    pub fn is_write_quorum(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
-        let mut domains = self.iter_failure_domains(holders);
+    pub fn is_write_quorum(&self, replica_nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut domains = self.iter_failure_domains(replica_nodes);
         domains.next().is_some_and(|first_domain| domains.any(|domain| domain != first_domain))
     }
 

@@ -1,109 +1,15 @@
 //! The retention policy, and the record of what it has deleted.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cbb_format::limits::MAX_NAME_BYTES;
-use cbb_format::system::is_system_type;
 use cbb_format::{Hash, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::retention_rules::{RetentionChange, RetentionRules};
 use crate::{CommandError, ExpiryCutoffs, Holds, RetentionGrace};
 
-/// The most event types with a rule of their own.
-pub const MAX_RETENTION_RULES: usize = 1024;
 /// Older expiries remain in the transparency log only.
 const MAX_LISTED_EXPIRIES: usize = 256;
-
-/// For this long after a change of the rules, scheduled retention deletes nothing that the earlier rules kept.
-pub const RULE_GRACE_NS: i64 = 7 * 86_400 * cbb_format::NANOSECONDS_PER_SECOND;
-
-/// For how many seconds after their receipt events are kept. Without a rule, nothing expires.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetentionRules {
-    /// By event type.
-    pub type_max_ages: BTreeMap<String, u64>,
-    /// For all other types.
-    pub default_max_age: Option<u64>,
-}
-
-/// A change of some rules.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetentionChange {
-    /// The event types whose rules change; if there is none, the default rule changes.
-    pub types: Vec<String>,
-    /// The new age in seconds, or nothing to remove the rules.
-    pub max_age_seconds: Option<u64>,
-}
-
-impl RetentionRules {
-    /// Whether there is no rule.
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
-    /// Returns for how many seconds events of `event_type` are kept. `u64::MAX` is for ever.
-    pub(crate) fn get_max_age(&self, event_type: &str) -> u64 {
-        self.type_max_ages.get(event_type).copied().or(self.default_max_age).unwrap_or(u64::MAX)
-    }
-
-    /// Returns the receipts before which events have expired at `time`.
-    pub fn compute_cutoffs(&self, time: i64) -> ExpiryCutoffs {
-        let compute_cutoff = |seconds: u64| {
-            time.saturating_sub_unsigned(seconds.saturating_mul(cbb_format::NANOSECONDS_PER_SECOND as u64))
-        };
-        let type_cutoffs = self.type_max_ages.iter().map(|(name, age)| (name.clone(), compute_cutoff(*age)));
-        ExpiryCutoffs { type_cutoffs: type_cutoffs.collect(), default_cutoff: self.default_max_age.map(compute_cutoff) }
-    }
-
-    /// Returns the rules that keep whatever these rules or `other` keep.
-    pub(crate) fn merge_longest(&self, other: &Self) -> Self {
-        let default_max_age = self.default_max_age.zip(other.default_max_age).map(|(left, right)| left.max(right));
-        let type_max_ages = (self.type_max_ages.keys().chain(other.type_max_ages.keys()))
-            .map(|name| (name.clone(), self.get_max_age(name).max(other.get_max_age(name))))
-            .filter(|(_, max_age)| *max_age != u64::MAX || default_max_age.is_some());
-        Self { type_max_ages: type_max_ages.collect(), default_max_age }
-    }
-
-    /// Returns the changes after which these rules also keep whatever `other` keeps.
-    pub(crate) fn list_extensions(&self, other: &Self) -> Vec<RetentionChange> {
-        let merged = self.merge_longest(other);
-        let default_change = RetentionChange { types: Vec::new(), max_age_seconds: merged.default_max_age };
-        let names = std::collections::BTreeSet::from_iter(self.type_max_ages.keys().chain(merged.type_max_ages.keys()));
-        let type_changes = names.into_iter().filter_map(|name| {
-            let max_age_seconds = merged.type_max_ages.get(name).copied();
-            (max_age_seconds != self.type_max_ages.get(name).copied())
-                .then(|| RetentionChange { types: vec![name.clone()], max_age_seconds })
-        });
-        type_changes.chain((merged.default_max_age != self.default_max_age).then_some(default_change)).collect()
-    }
-
-    /// Applies `change`. After an error the rules may be partly changed.
-    pub fn apply_change(&mut self, change: &RetentionChange) -> Result<(), CommandError> {
-        if change.max_age_seconds == Some(0) {
-            return Err(CommandError::invalid("max_age_seconds", "it is 0"));
-        }
-        if change.types.is_empty() {
-            self.default_max_age = change.max_age_seconds;
-        }
-        for name in &change.types {
-            if name.is_empty() || name.len() > MAX_NAME_BYTES || is_system_type(name) {
-                let reason =
-                    format!("{name:?} is empty, longer than {MAX_NAME_BYTES} bytes, or reserved for the recorder");
-                return Err(CommandError::invalid("event type", reason));
-            }
-            match change.max_age_seconds {
-                Some(seconds) => self.type_max_ages.insert(name.clone(), seconds),
-                None => self.type_max_ages.remove(name),
-            };
-        }
-        if self.type_max_ages.len() > MAX_RETENTION_RULES {
-            let reason = format!("the limit is {MAX_RETENTION_RULES} rules");
-            return Err(CommandError::invalid("retention policy", reason));
-        }
-        Ok(())
-    }
-}
 
 /// One commit of retention.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +53,24 @@ pub enum RetentionCommand {
         /// The additions.
         changes: Vec<cbb_expiry::ExpiryChange>,
     },
+    /// Changes some rules of one site.
+    ChangeSiteRules {
+        /// The site.
+        site: cbb_format::SiteId,
+        /// The change.
+        change: RetentionChange,
+        /// The present time, if the change starts a grace period.
+        time: Option<i64>,
+    },
+    /// Adds an erasure. Repeating its id and selection changes nothing.
+    CreateErasure(Box<crate::Erasure>),
+    /// Records that the expiry set has what an evaluation of an erasure has selected.
+    SetErasureEvaluation {
+        /// [`crate::Erasure::id`].
+        id: u64,
+        /// The result.
+        evaluation: crate::ErasureEvaluation,
+    },
 }
 
 /// The retention state.
@@ -160,13 +84,6 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// Returns about the latest receipt of an entry that has expired, or `i64::MIN` if none has.
-    pub fn estimate_deleted_until(&self) -> i64 {
-        let min_age = self.rules.type_max_ages.values().copied().chain(self.rules.default_max_age).min().unwrap_or(0);
-        let min_age_ns = i64::try_from(min_age).unwrap_or(i64::MAX).saturating_mul(cbb_format::NANOSECONDS_PER_SECOND);
-        self.expiries.back().map_or(i64::MIN, |expiry| expiry.time.saturating_sub(min_age_ns))
-    }
-
     /// Returns a number that increases with every change of the rules and every new hold.
     pub fn get_policy_version(&self, holds: &Holds) -> u64 {
         self.change_count + holds.iter().len() as u64
@@ -193,7 +110,10 @@ impl Retention {
                     grace.start_period(earlier_rules, time);
                 }
             }
-            RetentionCommand::ExtendExpirySet { .. } => unreachable!("the control state has the expiry set"),
+            RetentionCommand::ExtendExpirySet { .. }
+            | RetentionCommand::ChangeSiteRules { .. }
+            | RetentionCommand::CreateErasure(_)
+            | RetentionCommand::SetErasureEvaluation { .. } => unreachable!("the control state applies this command"),
             RetentionCommand::AdvanceCutoffs(cutoffs) => grace.advance_cutoffs(&cutoffs),
             RetentionCommand::ChangeRules(change) => {
                 Arc::make_mut(&mut self.rules).apply_change(&change)?;

@@ -1,38 +1,15 @@
 //! What retention may delete without an operator's command.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_format::NANOSECONDS_PER_SECOND;
 use serde::{Deserialize, Serialize};
 
+use crate::retention_rules::ExpiryCutoffs;
 use crate::{RULE_GRACE_NS, RetentionRules};
 
 /// Periods that end in the same step are merged, which bounds their number.
 const PERIOD_STEP_NS: i64 = 3600 * NANOSECONDS_PER_SECOND;
-
-/// The receipt before which events expire.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExpiryCutoffs {
-    /// By event type.
-    pub type_cutoffs: BTreeMap<String, i64>,
-    /// For all other types.
-    pub default_cutoff: Option<i64>,
-}
-
-impl ExpiryCutoffs {
-    /// Returns the result of `choose` for the cutoffs of each type. A type that never expires has `i64::MIN`.
-    pub fn combine(&self, other: &Self, choose: impl Fn(i64, i64) -> i64) -> Self {
-        let choose =
-            |left: Option<i64>, right: Option<i64>| choose(left.unwrap_or(i64::MIN), right.unwrap_or(i64::MIN));
-        let get_cutoff = |cutoffs: &Self, name| cutoffs.type_cutoffs.get(name).copied().or(cutoffs.default_cutoff);
-        let default_cutoff = Some(choose(self.default_cutoff, other.default_cutoff)).filter(|it| *it != i64::MIN);
-        let type_cutoffs = (self.type_cutoffs.keys().chain(other.type_cutoffs.keys()))
-            .map(|name| (name.clone(), choose(get_cutoff(self, name), get_cutoff(other, name))))
-            .filter(|(_, cutoff)| *cutoff != default_cutoff.unwrap_or(i64::MIN));
-        Self { type_cutoffs: type_cutoffs.collect(), default_cutoff }
-    }
-}
 
 /// Until `ends_at`, scheduled retention keeps whatever `rules` keep.
 #[derive(Clone, Debug, Serialize, Deserialize)]

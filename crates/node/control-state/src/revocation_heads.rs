@@ -8,11 +8,8 @@ use cbb_format::system::ChainHead;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Command;
-
 /// A chain has one head for each hole and each branch. Beyond this many, those with the lowest sequences are dropped.
 const MAX_HEADS_PER_CHAIN: usize = 256;
-const MAX_HEADS_PER_COMMAND: usize = 4096;
 
 /// An entry that precedes every revocation from `revoked_at` on, as do its ancestors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,13 +34,6 @@ impl RevocationHeads {
     /// Whether `other` is a clone of this table that has not been changed since.
     pub fn is_same_version(&self, other: &Self) -> bool {
         self.0.ptr_eq(&other.0)
-    }
-
-    /// Returns the commands that add those of `heads` that this table lacks.
-    pub fn list_add_commands(&self, heads: impl IntoIterator<Item = RevocationHead>) -> Vec<Command> {
-        let mut merged = self.clone();
-        let missing = Vec::from_iter(heads.into_iter().filter(|head| merged.insert(*head)));
-        missing.chunks(MAX_HEADS_PER_COMMAND).map(|heads| Command::AddRevocationHeads(heads.to_vec())).collect()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = RevocationHead> {

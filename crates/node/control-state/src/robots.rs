@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use cbb_format::PublicKey;
-use cbb_format::{ChainId, KeyId, RobotId, ShardId, SiteId, StreamKey};
+use cbb_format::{ChainId, KeyId, PublicKey, RobotId, ShardId, SiteId, StreamKey};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
 use crate::index::MultiIndex;
-use crate::names::validate_length;
-use crate::{CommandError, ControlState, MAX_NOTE_BYTES, ReplicaSet, validate_name};
+use crate::names::{RECORDER_NAME_PREFIX, validate_length};
+use crate::{CommandError, MAX_NOTE_BYTES};
 
 /// The load of a robot whose enrolment states none, in events per second.
 pub const DEFAULT_ROBOT_LOAD: u32 = 150;
@@ -18,8 +17,6 @@ pub const DEFAULT_ROBOT_LOAD: u32 = 150;
 pub const MAX_KEYS_PER_ROBOT: usize = 4096;
 /// The most chains of one robot. Recorder robots have no limit.
 pub const MAX_CHAINS_PER_ROBOT: usize = 4096;
-/// The prefix of the names of recorder and placeholder robots, which enrolment refuses.
-pub const RECORDER_NAME_PREFIX: &str = "cbb.";
 /// The reason for which a new enrolment revokes a robot's earlier keys.
 pub(crate) const REPLACEMENT_REASON: &str = "replaced by a new enrolment";
 const SHARD_PAGE_LENGTH: u32 = 512;
@@ -77,7 +74,7 @@ pub struct Robot {
 
 /// Returns the shard load of a robot with `event_rate`. Seals and connections do not depend on the
 /// rate, and are about half the cost of a robot at [`DEFAULT_ROBOT_LOAD`].
-fn compute_shard_load(event_rate: u32) -> u64 {
+pub(crate) fn compute_shard_load(event_rate: u32) -> u64 {
     event_rate.midpoint(DEFAULT_ROBOT_LOAD).into()
 }
 
@@ -125,7 +122,7 @@ impl Robot {
         if self.retired_at.is_some() || self.is_recorder { 0 } else { compute_shard_load(self.load) }
     }
 
-    fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
+    pub(crate) fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
         match self.site_history.last() {
             None => Err(CommandError::Conflict(format!("{} is a recorder robot", self.name))),
             Some(site_interval) if time < site_interval.since => Err(CommandError::invalid(
@@ -155,12 +152,12 @@ pub struct Enrollment {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(from = "Vec<Robot>")]
 pub struct Robots {
-    by_id: OrdMap<RobotId, Arc<Robot>>,
+    pub(crate) by_id: OrdMap<RobotId, Arc<Robot>>,
     by_name: OrdMap<Arc<str>, RobotId>,
     by_key: OrdMap<KeyId, RobotId>,
     by_chain: OrdMap<ChainId, RobotId>,
     by_shard: MultiIndex<ShardId, RobotId>,
-    by_site: MultiIndex<SiteId, RobotId>,
+    pub(crate) by_site: MultiIndex<SiteId, RobotId>,
     /// The shard of each robot, in pages of consecutive ids. Unlike `by_id`, it fits a core's cache.
     shard_pages: OrdMap<u32, Arc<[Option<ShardId>; SHARD_PAGE_LENGTH as usize]>>,
 }
@@ -203,8 +200,9 @@ impl Robots {
     pub fn expand_names(&self, names: &[String], sites: &[SiteId]) -> Vec<String> {
         let mut expanded = Vec::new();
         for name in names {
-            let robots =
-                self.iter_namesakes(name).filter(|it| it.site_history.iter().any(|it| sites.contains(&it.site)));
+            let robots = self
+                .iter_namesakes(name)
+                .filter(|namesake| namesake.site_history.iter().any(|interval| sites.contains(&interval.site)));
             let namesakes = Vec::from_iter(robots.map(|robot| &robot.name));
             expanded.extend(namesakes.is_empty().then(|| name.clone()));
             expanded.extend(namesakes.into_iter().filter(|other| *other == name || !names.contains(other)).cloned());
@@ -221,6 +219,19 @@ impl Robots {
     pub fn get_by_public_key(&self, public_key: &PublicKey) -> Option<&Arc<Robot>> {
         self.get_by_key_id(public_key.get_id())
             .filter(|robot| robot.keys.iter().any(|key| key.public_key == *public_key))
+    }
+
+    /// Returns whether the robot called `genesis_name`, or a namesake, has the key with `id`.
+    pub fn has_named_key(&self, genesis_name: &str, id: KeyId) -> bool {
+        self.iter_namesakes(genesis_name).any(|robot| robot.get_key(id).is_some())
+    }
+
+    /// Returns the robot in service that writes `chain` and has a key of the other robot `sender`, and that key.
+    /// Only an import gives one key to two robots.
+    pub fn find_key_sharer(&self, sender: RobotId, chain: &ChainId) -> Option<(RobotId, KeyId)> {
+        let writer = self.get_by_chain(chain).filter(|writer| writer.id != sender && writer.retired_at.is_none())?;
+        let shared_key = self.get(sender)?.keys.iter().rfind(|key| writer.get_key(key.id).is_some())?;
+        Some((writer.id, shared_key.id))
     }
 
     /// Returns the robot that writes `chain`.
@@ -291,7 +302,7 @@ impl Robots {
         self.by_id.insert(id, Arc::new(robot));
     }
 
-    fn get_mut(&mut self, id: RobotId) -> Result<&mut Robot, CommandError> {
+    pub(crate) fn get_mut(&mut self, id: RobotId) -> Result<&mut Robot, CommandError> {
         self.by_id.get_mut(&id).map(Arc::make_mut).ok_or_else(|| CommandError::not_found("robot", id))
     }
 
@@ -391,6 +402,19 @@ impl Robots {
         Ok(())
     }
 
+    /// Makes the robot with `id` the last one that added `key_id`. Its copy of the key inherits a revocation.
+    pub(crate) fn transfer_key(&mut self, id: RobotId, key_id: KeyId) -> Result<(), CommandError> {
+        let Some(owner) = self.get_by_key_id(key_id).filter(|owner| owner.id != id) else { return Ok(()) };
+        let owner_key = owner.get_key(key_id).expect("the index is of the keys").clone();
+        let robot = self.get_mut(id)?;
+        let key = robot.keys.iter_mut().find(|key| key.public_key == owner_key.public_key);
+        let key = key.ok_or_else(|| CommandError::not_found("key", key_id))?;
+        key.added_at = robot.enrolled_at.max(owner_key.added_at.saturating_add(1));
+        key.revocation = key.revocation.take().or(owner_key.revocation);
+        self.by_key.insert(key_id, id);
+        Ok(())
+    }
+
     pub(crate) fn register_proven_chain(&mut self, id: RobotId, chain: ChainId, time: i64) -> Result<(), CommandError> {
         if let Some(owner) = self.by_chain.get(&chain).copied().filter(|owner| *owner != id) {
             self.by_chain.remove(&chain);
@@ -441,130 +465,5 @@ impl Robots {
             key.revocation.get_or_insert_with(|| Revocation { time, reason: reason.clone() });
         }
         Ok(())
-    }
-}
-
-impl ControlState {
-    pub(crate) fn get_next_robot_id(&self) -> RobotId {
-        RobotId(self.find_unused_id(self.robots.by_id.len(), |id| self.robots.get(RobotId(id)).is_some()))
-    }
-
-    /// Whether another robot has the id, the name, a key or a chain of `robot`.
-    pub(crate) fn has_conflicting_robot(&self, robot: &Robot) -> bool {
-        self.robots.get(robot.id).or(self.robots.get_by_name(&robot.name)).is_some()
-            || robot.keys.iter().any(|key| self.robots.get_by_key_id(key.id).is_some())
-            || robot.chains.iter().any(|chain| self.robots.get_by_chain(&chain.id).is_some())
-    }
-
-    pub(crate) fn recover_robots(&mut self, mut robots: Vec<Robot>, sets: Vec<ReplicaSet>) -> Result<(), CommandError> {
-        robots.retain(|robot| !self.has_conflicting_robot(robot));
-        // The recorder robot of a new shard must not take one of these ids.
-        robots.iter().for_each(|robot| self.robots.insert(robot.clone()));
-        let Some(first) = robots.first() else { return Ok(()) };
-        let site = first.get_site().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
-        let mut shard = first.shard;
-        if self.shards.get(shard).is_none() {
-            shard = self.get_next_shard_id();
-            self.create_recovered_shard(shard, site, None, self.get_next_robot_id(), &sets)?;
-        }
-        robots.iter().try_for_each(|robot| self.robots.set_shard(robot.id, shard))?;
-        self.shards.change_load(shard, 0, robots.iter().map(Robot::get_active_load).sum())
-    }
-
-    pub(crate) fn add_placeholder_robot(
-        &mut self,
-        name: String,
-        site_history: Vec<SiteInterval>,
-        retired_at: Option<i64>,
-    ) -> Result<(), CommandError> {
-        if self.robots.get_by_name(&name).is_some() {
-            return Ok(());
-        }
-        let first = *site_history.first().ok_or_else(|| CommandError::invalid("robot", "it has no site"))?;
-        let shard = self.assign_shard(first.site, 0)?;
-        let robot = Robot {
-            id: self.get_next_robot_id(),
-            name,
-            is_recorder: false,
-            shard,
-            load: 0,
-            site_history,
-            keys: Vec::new(),
-            chains: Vec::new(),
-            enrolled_at: first.since,
-            retired_at,
-        };
-        self.shards.change_load(shard, 0, robot.get_active_load())?;
-        self.robots.insert(robot);
-        Ok(())
-    }
-
-    pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {
-        let Enrollment { name, site, public_key, chain, time, load } = enrollment;
-        validate_name("robot name", &name)?;
-        if name.starts_with(RECORDER_NAME_PREFIX) {
-            let reason = format!("{name:?} starts with the reserved prefix {RECORDER_NAME_PREFIX:?}");
-            return Err(CommandError::invalid("robot name", reason));
-        }
-        let id = match self.robots.get_by_name(&name) {
-            Some(robot)
-                if robot.get_site() == Some(site) && robot.keys.iter().any(|key| key.public_key == public_key) =>
-            {
-                robot.id
-            }
-            Some(_) => return Err(CommandError::already_exists("robot", name)),
-            None => {
-                let shard = self.assign_shard(site, compute_shard_load(load))?;
-                let id = self.get_next_robot_id();
-                self.robots.insert(Robot {
-                    id,
-                    name,
-                    is_recorder: false,
-                    shard,
-                    load,
-                    site_history: vec![SiteInterval { site, since: time }],
-                    keys: Vec::with_capacity(1),
-                    chains: Vec::with_capacity(1),
-                    enrolled_at: time,
-                    retired_at: None,
-                });
-                self.shards.change_load(shard, 0, compute_shard_load(load))?;
-                self.robots.add_key(id, public_key, time)?;
-                id
-            }
-        };
-        if let Some(chain) = chain {
-            self.robots.register_chain(id, chain, time)?;
-        }
-        Ok(id)
-    }
-
-    pub(crate) fn move_robot(&mut self, id: RobotId, site: SiteId, time: i64) -> Result<(), CommandError> {
-        self.sites.require(site)?;
-        let robot = self.robots.get_mut(id)?;
-        if robot.retired_at.is_some() {
-            return Err(CommandError::Conflict(format!("robot {} is retired", robot.name)));
-        }
-        if robot.get_site() != Some(site) {
-            robot.check_not_before_last_move(time)?;
-            robot.site_history.push(SiteInterval { site, since: time });
-            self.robots.by_site.insert(site, id);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn retire_robot(&mut self, id: RobotId, time: i64) -> Result<(), CommandError> {
-        let robot = self.robots.get_mut(id)?;
-        robot.check_not_before_last_move(time)?;
-        let old_load = robot.get_active_load();
-        robot.retired_at.get_or_insert(time);
-        self.shards.change_load(robot.shard, old_load, 0)
-    }
-
-    pub(crate) fn set_robot_load(&mut self, id: RobotId, load: u32) -> Result<(), CommandError> {
-        let robot = self.robots.get_mut(id)?;
-        let old_load = robot.get_active_load();
-        robot.load = load;
-        self.shards.change_load(robot.shard, old_load, robot.get_active_load())
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::geojson::parse_map;
 use crate::names::validate_length;
-use crate::{CommandError, ControlState, validate_name};
+use crate::{CommandError, validate_name};
 
 /// The largest GeoJSON map.
 pub const MAX_MAP_BYTES: usize = 4 << 20;
@@ -126,7 +126,7 @@ impl Site {
         versions.into_iter().map(|map| map.map(|map| map.get_geometry().0.clone()).unwrap_or_default()).collect()
     }
 
-    fn add_map(&mut self, map: SiteMap) -> Result<(), CommandError> {
+    pub(crate) fn add_map(&mut self, map: SiteMap) -> Result<(), CommandError> {
         validate_length("map", map.geojson.len(), MAX_MAP_BYTES)?;
         map.zones.iter().try_for_each(|zone| validate_name("zone name", zone))?;
         if self.get_map(map.since).is_none_or(|current| current.geojson != map.geojson) {
@@ -137,7 +137,7 @@ impl Site {
         Ok(())
     }
 
-    fn validate(&self) -> Result<(), CommandError> {
+    pub(crate) fn validate(&self) -> Result<(), CommandError> {
         validate_name("site name", &self.name)?;
         validate_name("time zone", &self.time_zone)?;
         if self.clock_error_bound_ns < 0 {
@@ -206,7 +206,7 @@ impl SiteUpdate {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sites {
     #[serde(deserialize_with = "crate::index::deserialize_map")]
-    by_id: OrdMap<SiteId, Arc<Site>>,
+    pub(crate) by_id: OrdMap<SiteId, Arc<Site>>,
     #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_name: OrdMap<String, SiteId>,
 }
@@ -270,24 +270,5 @@ impl Sites {
         self.by_name.insert(site.name.clone(), id);
         self.by_id.insert(id, Arc::new(site));
         Ok(id)
-    }
-}
-
-impl ControlState {
-    pub(crate) fn update_site(&mut self, update: SiteUpdate) -> Result<(), CommandError> {
-        let mut site = Site::clone(self.sites.require(update.site)?);
-        site.time_zone = update.time_zone.unwrap_or(site.time_zone);
-        site.clock_error_bound_ns = update.clock_error_bound_ns.unwrap_or(site.clock_error_bound_ns);
-        site.backlog_bytes_per_second = update.backlog_bytes_per_second.unwrap_or(site.backlog_bytes_per_second);
-        if let Some(labels) = update.placement_labels {
-            site.placement_labels = labels;
-            self.check_failure_domains(&site)?;
-        }
-        if let Some(map) = update.map {
-            site.add_map(map)?;
-        }
-        site.validate()?;
-        self.sites.by_id.insert(site.id, Arc::new(site));
-        Ok(())
     }
 }

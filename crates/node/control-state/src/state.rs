@@ -6,8 +6,14 @@ use std::sync::Arc;
 use cbb_format::{FleetId, NodeId, RobotId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::PlacementSettings;
-use crate::*;
+use crate::placement::ReplicaGroups;
+use crate::placement_settings::PlacementSettings;
+use crate::shards::DomainRule;
+use crate::{
+    Access, AccessCommand, AnnouncedMoves, AuditPeriods, Cases, Command, CommandError, Erasures, Findings, Holds,
+    Imports, Lineage, Nodes, Outcome, PendingChange, Restoration, Retention, RetentionGrace, RevocationHeads, Robots,
+    ServiceChange, Shard, Shards, SiteRetention, Sites, StateArchive, Transparency, Triggers,
+};
 
 /// The identity of a fleet. It never changes.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,12 +98,33 @@ pub struct ControlState {
     /// What retention has deleted. Every read enforces it.
     #[serde(default)]
     pub expiry_set: cbb_expiry::ExpirySet,
+    /// The selections whose payloads are erased.
+    #[serde(default)]
+    pub erasures: Erasures,
+    /// The retention rules of single sites.
+    #[serde(default, deserialize_with = "crate::index::deserialize_map")]
+    pub site_retention: imbl::OrdMap<SiteId, SiteRetention>,
     /// The imports that have not ended.
     #[serde(default)]
     pub imports: Imports,
     /// The entries that are known to precede the revocation of their keys.
     #[serde(default)]
     pub revocation_heads: RevocationHeads,
+    /// The triples of nodes on which placement keeps each shard.
+    #[serde(default)]
+    pub replica_groups: ReplicaGroups,
+    /// The incidents under investigation.
+    #[serde(default)]
+    pub cases: Cases,
+    /// The rules that open cases.
+    #[serde(default)]
+    pub triggers: Triggers,
+    /// The definitions of the tables.
+    #[serde(default)]
+    pub tables: crate::Tables,
+    /// The suspensions and resumptions of each robot, oldest first.
+    #[serde(default, deserialize_with = "crate::index::deserialize_map")]
+    pub(crate) service_changes: imbl::OrdMap<RobotId, Vec<ServiceChange>>,
 }
 
 impl ControlState {
@@ -115,6 +142,8 @@ impl ControlState {
             access: Default::default(),
             findings: Default::default(),
             holds: Default::default(),
+            cases: Default::default(),
+            triggers: Default::default(),
             retention: Default::default(),
             transparency: Default::default(),
             restorations: Default::default(),
@@ -123,11 +152,16 @@ impl ControlState {
             retention_grace: Default::default(),
             state_archive: Default::default(),
             fixed_locations: Default::default(),
+            service_changes: Default::default(),
             audit_periods: Default::default(),
             lineage: Default::default(),
             expiry_set: Default::default(),
+            erasures: Default::default(),
+            site_retention: Default::default(),
             imports: Default::default(),
+            tables: Default::default(),
             revocation_heads: Default::default(),
+            replica_groups: Default::default(),
         };
         state.start_log_origin();
         state
@@ -155,7 +189,7 @@ impl ControlState {
     /// Runs `command`. Handlers may fail halfway, because `apply_at` then discards the state.
     fn dispatch(&mut self, command: Command) -> Result<Outcome, CommandError> {
         self.state_archive.admit_command(&command, self.version)?;
-        self.note_command(&command);
+        self.record_command(&command);
         if command.changes_registry() {
             self.registry_version = self.version;
         }
@@ -203,17 +237,22 @@ impl ControlState {
                 self.add_placeholder_robot(name, site_history, retired_at)
             }
             Command::RecoverRobots { robots, replica_sets } => self.recover_robots(robots, replica_sets),
+            Command::Table(command) => self.tables.apply(command),
             Command::Import(command) => self.apply_import_command(command),
             Command::ImportRobot(imported) => self.import_robot(*imported),
             Command::RecoverShard(recovery) => self.recover_shard(*recovery),
             Command::RecoverReplicas { shard, replicas } => self.recover_replicas(shard, replicas),
             Command::CompleteRestoration { time } => self.complete_restoration(time),
             Command::UpdateSite(update) => self.update_site(update),
-            Command::RegisterChain { robot, chain, time } => self.robots.register_chain(robot, chain, time),
-            Command::AddRobotKey { robot, public_key, time } => self.robots.add_key(robot, public_key, time),
-            Command::RegisterProvenChain { robot, chain, time } => {
-                self.robots.register_proven_chain(robot, chain, time)
+            Command::RegisterChain { robot, chain, time } => {
+                self.robots.register_chain(robot, chain, time).map(|()| self.inherit_pending_erasures(robot, chain))
             }
+            Command::AddRobotKey { robot, public_key, time } => self.robots.add_key(robot, public_key, time),
+            Command::TransferRobotKey { robot, key } => self.robots.transfer_key(robot, key),
+            Command::RegisterProvenChain { robot, chain, time } => self
+                .robots
+                .register_proven_chain(robot, chain, time)
+                .map(|()| self.inherit_pending_erasures(robot, chain)),
             Command::IntroduceRobotKey { robot, public_key, introduced_by, time } => {
                 self.robots.introduce_key(robot, public_key, introduced_by, time)
             }
@@ -222,6 +261,8 @@ impl ControlState {
             Command::MoveRobot { robot, site, time } => self.move_robot(robot, site, time),
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
             Command::SetFixedLocation { robot, location } => self.set_fixed_location(robot, location),
+            Command::ChangeService { robot, change } => self.change_service(robot, change),
+            Command::MergeServiceChanges { robot, changes } => self.merge_service_changes(robot, changes),
             Command::SetRobotLoad { robot, load } => self.set_robot_load(robot, load),
             Command::UpdateNode(update) => self.nodes.update(update),
             Command::AnnounceNodeKey { node, public_key, time } => self.nodes.announce_key(node, public_key, time),
@@ -241,7 +282,10 @@ impl ControlState {
             Command::AnnotateFinding { finding, annotation } => self.findings.annotate(finding, annotation),
             Command::Access(command) => self.access.apply(command),
             Command::Move(command) => self.announced_moves.apply(command, self.version),
+            Command::Group(command) => self.replica_groups.apply(command),
             Command::Hold(command) => self.holds.apply(command),
+            Command::Case(command) => self.apply_case_command(command),
+            Command::Trigger(command) => self.apply_trigger_command(command),
             Command::Transparency(command) => self.apply_transparency_command(command),
             Command::Lineage(command) => self.apply_lineage_command(command),
             Command::Retention(command) => self.apply_retention_command(command),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, CommandError, LineageCommand, TransparencyCommand};
+use crate::{Command, CommandError, LineageCommand, TransparencyCommand, TriggerCommand};
 
 /// The progress of archiving the control state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +40,15 @@ impl StateArchive {
             _ if self.is_rolled_back && command.assigns_id() => {
                 return Err(CommandError::Conflict(Self::ROLLBACK_MESSAGE.to_owned()));
             }
+            Case(command) if command.is_transient() => {}
             Atomic(_)
+            | Trigger(TriggerCommand::Advance { .. })
             | AttestAudit { .. }
             | ReserveArchiveNumber
             | Lineage(LineageCommand::StartEra { .. } | LineageCommand::CheckEra { .. })
             | SetNodeDown { .. }
             | SetRobotLoad { .. }
+            | Group(_)
             | Transparency(TransparencyCommand::Advance(_) | TransparencyCommand::Attest { .. }) => {}
             _ => self.changed_version = version,
         }

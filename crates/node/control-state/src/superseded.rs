@@ -6,13 +6,17 @@ use std::sync::Arc;
 use cbb_format::{Finding, NodeId, RobotId, SiteId};
 
 use crate::names::format_recorder_name;
-use crate::*;
+use crate::{
+    AccessCommand, AccessToken, Command, ControlState, FindingRecord, Hold, HoldCommand, HoldSelection, ImportedRobot,
+    LogKey, LogSettingsChange, NewSite, Node, NodeStatus, NodeUpdate, REPLICA_COUNT, ReplicaSet, Restoration,
+    RetentionCommand, Robot, Shard, ShardRecovery, Site, SiteInterval, SiteUpdate, TransparencyCommand,
+};
 
 /// How often [`ControlState::list_recovery_commands`] is applied: robots need their sites, and findings their robots.
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, shards, robots, findings, holds, expiries, node labels, keys, revocations and
+    /// Returns the commands that add the sites, shards, robots, findings, holds, cases, expiries, node labels, keys, revocations and
     /// authorities which only `superseded` has, and that extend the retention rules and clock error bounds to its own. They
     /// undo no later change but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
@@ -49,6 +53,11 @@ impl ControlState {
             let robot = Robot { site_history: self.convert_site_history(superseded, old)?, ..Robot::clone(old) };
             self.create_robot_command(ImportedRobot { robot, superseded_at }, superseded.get_fixed_locations(old.id))
         }));
+        commands.extend(
+            superseded.service_changes.iter().filter_map(|(&id, changes)| {
+                self.create_service_command(self.convert_robot_id(superseded, id)?, changes)
+            }),
+        );
         let convert_id =
             |id: Option<RobotId>| id.map_or(Some(None), |id| self.convert_robot_id(superseded, id).map(Some));
         for FindingRecord { finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
@@ -70,16 +79,20 @@ impl ControlState {
         if self.precedes(superseded) || self.retention.change_count < superseded.retention.change_count {
             let changes = self.retention.rules.list_extensions(&superseded.retention.rules).into_iter();
             commands.extend(changes.map(|change| Command::Retention(RetentionCommand::ChangeRules(change))));
+            commands.extend(self.list_site_rule_extensions(superseded));
         }
         commands.extend(superseded.access.tokens.values().filter_map(|token| self.create_token_command(token)));
         commands.extend(superseded.holds.iter().filter_map(|hold| self.create_hold_command(superseded, hold)));
+        commands.extend(self.list_case_commands(superseded, self.precedes(superseded)));
         commands.extend(self.list_expiry_commands(superseded));
+        commands.extend(self.list_erasure_commands(superseded));
         commands
     }
 
     /// Returns the command that revokes or spends the token `old`, if this state still accepts it.
     fn create_token_command(&self, old: &AccessToken) -> Option<Command> {
-        let (digest, known) = (old.digest, self.access.tokens.get(&old.digest).filter(|it| it.revoked_at.is_none())?);
+        let (digest, known) =
+            (old.digest, self.access.tokens.get(&old.digest).filter(|token| token.revoked_at.is_none())?);
         Some(Command::Access(match old.revoked_at {
             Some(time) => AccessCommand::RevokeToken { digest, time },
             None => AccessCommand::UseToken { digest, public_key: old.used_by.filter(|_| known.used_by.is_none())? },
@@ -108,7 +121,8 @@ impl ControlState {
         let mut missing_sets = BTreeSet::new();
         for old in superseded.shards.iter_node(node).filter(|_| self.precedes(superseded)) {
             let sets = self.convert_replica_sets(old).unwrap_or_default();
-            let robots = superseded.robots.iter_shard(old.id).filter(|it| self.get_robot_name(it.id) == Some(&it.name));
+            let robots =
+                superseded.robots.iter_shard(old.id).filter(|shard| self.get_robot_name(shard.id) == Some(&shard.name));
             for shard in robots.filter_map(|robot| self.get_robot_shard(robot.id)) {
                 missing_sets.extend(sets.iter().filter(|set| !shard.has_replica_set(set)).map(|set| (shard.id, *set)));
             }
@@ -134,7 +148,8 @@ impl ControlState {
         match superseded.lineage.has_eras() {
             true => !self.descends_from(&superseded.get_head()),
             false => {
-                self.find_own_restoration(superseded).map_or(self.version, |it| it.backup_version) < superseded.version
+                self.find_own_restoration(superseded).map_or(self.version, |restoration| restoration.backup_version)
+                    < superseded.version
             }
         }
     }
@@ -149,10 +164,13 @@ impl ControlState {
         old.previous.iter().chain([&old.replicas]).map(convert).collect()
     }
 
-    /// Returns the command that registers `old` and those of its robots which this state lacks, once it has their sites.
+    /// Returns the command that registers the shard `old`, with each of its robots that this state lacks. Returns
+    /// `None` until this state has the sites of those robots.
     fn create_robots_command(&self, superseded: &Self, old: &Shard) -> Option<Command> {
-        let robots =
-            superseded.robots.iter_shard(old.id).filter(|it| !it.keys.is_empty() && !self.has_conflicting_robot(it));
+        let robots = superseded
+            .robots
+            .iter_shard(old.id)
+            .filter(|shard| !shard.keys.is_empty() && !self.has_conflicting_robot(shard));
         let robots = Vec::from_iter(robots.filter_map(|robot| {
             Some(Robot { site_history: self.convert_site_history(superseded, robot)?, ..Robot::clone(robot) })
         }));

@@ -1,8 +1,12 @@
 //! What has expired of one chain, and the verdict on each of its entries.
 
-use cbb_format::{ClockReading, Entry, Header, SequenceRange, SequenceSet, StreamClass, Summary, Timestamp};
+use cbb_format::system::ChainHead;
+use cbb_format::{
+    ChainId, ChainRange, ClockReading, Entry, Header, SequenceRange, SequenceSet, StreamClass, Summary, Timestamp,
+};
+use serde::{Deserialize, Serialize};
 
-use crate::{DueRun, ExpiredRanges, Release, TypeSelection};
+use crate::{ErasedRanges, ExpiredRanges, ForeignDeletions, PendingErasure, Release, TypeSelection};
 
 /// What the expiry set says of one payload. Over several ranges, the greatest holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,6 +15,7 @@ pub enum Verdict {
     Unexpired,
     /// The payload arrived after its sequence had expired, and its clocks are those of a copy. The payload is not served.
     /// It stays stored, because it can be the only copy of a fork whose clocks were reset.
+    /// Or an erasure can select the payload, and has not been evaluated since its arrival.
     Withheld,
     /// The payload is not served, and a rewrite deletes it.
     Expired,
@@ -23,6 +28,9 @@ pub struct ChainExpiry {
     pub(crate) releases: Vec<Release>,
     /// In ascending order. Only a chain with branches has any.
     pub(crate) runs: Vec<DueRun>,
+    pub(crate) foreign_deletions: ForeignDeletions,
+    pub(crate) erased_ranges: Vec<ErasedRanges>,
+    pub(crate) pending_erasures: Vec<PendingErasure>,
 }
 
 impl ChainExpiry {
@@ -38,14 +46,29 @@ impl ChainExpiry {
 
     /// Returns the sequences at which all of `types` have expired in a record that was received at `received_at`.
     pub fn list_expired_sequences(&self, types: &TypeSelection, received_at: Timestamp) -> SequenceSet {
-        let ranges = self.ranges.iter().filter(|it| received_at < it.received_before && it.types.includes(types));
+        let ranges =
+            self.ranges.iter().filter(|range| received_at < range.received_before && range.types.includes(types));
         ranges.flat_map(|ranges| ranges.sequences.get_ranges()).copied().collect()
+    }
+
+    /// Returns what another history of the cluster has deleted before this one had expired it.
+    pub fn get_foreign_deletions(&self) -> &ForeignDeletions {
+        &self.foreign_deletions
+    }
+
+    /// Returns the sequences whose entries retention can have deleted, in this history of the cluster or in another.
+    pub fn list_deleted_sequences(&self) -> SequenceSet {
+        let mut sequences = self.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
+        self.foreign_deletions.sequences.get_ranges().iter().for_each(|range| sequences.insert(*range));
+        sequences
     }
 
     /// Whether all of `types` have expired at all of `sequences`, in a record that was received at `received_at`.
     pub fn has_expired(&self, types: &TypeSelection, sequences: SequenceRange, received_at: Timestamp) -> bool {
-        let ranges =
-            self.ranges.iter().filter(|it| received_at < it.received_before && it.sequences.overlaps(sequences));
+        let ranges = self
+            .ranges
+            .iter()
+            .filter(|range| received_at < range.received_before && range.sequences.overlaps(sequences));
         let mut remainder = SequenceSet::from_iter([sequences]);
         for ranges in ranges.filter(|ranges| ranges.types.includes(types)) {
             let later = ranges.sequences.get_ranges();
@@ -62,6 +85,7 @@ impl ChainExpiry {
         }
         let sequences = SequenceRange::new(entry.header.sequence, entry.header.sequence);
         self.judge(sequences, &(&entry.header).into(), class, received_at, |types| types.contains(entry.event_type))
+            .max(self.judge_entry_by_erasures(entry, received_at))
     }
 
     /// Returns the verdict on the entry with `header` by the ranges in which every type has expired.
@@ -72,7 +96,7 @@ impl ChainExpiry {
 
     /// Returns the greatest verdict that an entry of `summary` can have.
     pub fn judge_summary(&self, summary: &Summary) -> Verdict {
-        self.judge_start(summary, |types| types.may_match(summary))
+        self.judge_start(summary, |types| types.may_match(summary)).max(self.judge_summary_by_erasures(summary))
     }
 
     /// Whether an entry of `summary` can have the verdict [`Verdict::Withheld`] for some type.
@@ -101,20 +125,24 @@ impl ChainExpiry {
             if received_at < ranges.received_before {
                 Verdict::Expired
             } else if ranges.clocks.contains(clocks) && !self.is_released(sequences, class, received_at) {
-                Verdict::Withheld
+                // A deferred payload arrives after its entry, and expires with that entry.
+                if class == StreamClass::Payloads { Verdict::Expired } else { Verdict::Withheld }
             } else {
                 Verdict::Unexpired
             }
         };
-        let overlapping = self.ranges.iter().filter(|it| it.sequences.overlaps(sequences) && is_selected(&it.types));
+        let overlapping =
+            self.ranges.iter().filter(|range| range.sequences.overlaps(sequences) && is_selected(&range.types));
         overlapping.map(judge_by).max().unwrap_or(Verdict::Unexpired)
     }
 
+    /// A release of any class keeps the deferred payloads at its sequences, because they can be those of a released fork.
+    /// Such a payload is served only with an unexpired entry; see [`crate::ExpirySet::list_expired_deferred_digests`].
     fn is_released(&self, sequences: SequenceRange, class: StreamClass, received_at: Timestamp) -> bool {
         self.releases.iter().any(|release| {
-            release.class == class
-                && release.sequences.covers(sequences)
-                && (received_at <= release.received_until || received_at == Timestamp::MAX)
+            let has_receipt = received_at <= release.received_until || received_at == Timestamp::MAX;
+            release.sequences.covers(sequences)
+                && (class == StreamClass::Payloads || (release.class == class && has_receipt))
         })
     }
 
@@ -173,5 +201,19 @@ impl ChainExpiry {
             self.releases.retain(|known| !includes(&added, known));
             self.releases.push(added);
         }
+    }
+}
+
+/// Hash-linked entries, each of which one replica had received by `received_by`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DueRun {
+    pub received_by: Timestamp,
+    pub range: ChainRange,
+}
+
+impl DueRun {
+    /// Returns the last entry of the run, which is in `chain`.
+    pub fn get_head(&self, chain: ChainId) -> ChainHead {
+        ChainHead { chain, sequence: self.range.sequences.last, hash: self.range.last_hash }
     }
 }

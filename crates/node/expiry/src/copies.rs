@@ -3,28 +3,14 @@
 //! Two replicas can have different receipts for one entry. A sequence and a receipt then cannot tell the later copy from an
 //! entry of another branch, so whatever serves that branch serves the copy too. Only hashes can tell them apart.
 
-use cbb_format::system::ChainHead;
-use cbb_format::{ChainId, ChainRange, Entry, FormatError, StoredRecord, Summary, Timestamp};
-use serde::{Deserialize, Serialize};
+use cbb_format::{ChainRange, Entry, FormatError, Hash, StoredRecord, Summary, Timestamp};
 
+use crate::chain::DueRun;
+use crate::filter::list_deferred_digests;
 use crate::{ChainExpiry, Verdict, redact_payload, rewrite_payloads};
 
 /// A run matters only until each copy has expired by its own receipt, so the oldest ones are dropped.
 const MAX_RUNS_PER_CHAIN: usize = 64;
-
-/// Hash-linked entries, each of which one replica had received by `received_by`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DueRun {
-    pub received_by: Timestamp,
-    pub range: ChainRange,
-}
-
-impl DueRun {
-    /// Returns the last entry of the run, which is in `chain`.
-    pub fn get_head(&self, chain: ChainId) -> ChainHead {
-        ChainHead { chain, sequence: self.range.sequences.last, hash: self.range.last_hash }
-    }
-}
 
 impl ChainExpiry {
     /// Returns the runs of those `records` that have expired by their receipts. Each record has its receipt.
@@ -75,13 +61,14 @@ impl ChainExpiry {
     }
 
     /// Returns `record` without the payloads that have expired in `originals`. Each of those runs has the number of the first
-    /// entries of `record` that lead to its last entry by hashes. It blocks.
+    /// entries of `record` that lead to its last entry by hashes. Also returns the digests of the expired deferred payloads.
+    /// It blocks.
     pub fn redact_copies(
         &self,
         record: StoredRecord,
         originals: &[(DueRun, usize)],
         digest_secret: u64,
-    ) -> Result<StoredRecord, FormatError> {
+    ) -> Result<(StoredRecord, Vec<Hash>), FormatError> {
         let Summary { stream, range, .. } = *record.get_summary();
         let has_expired = |entry: &Entry<'_>| {
             originals.iter().any(|(run, count)| {
@@ -92,6 +79,7 @@ impl ChainExpiry {
         };
         let redacted =
             rewrite_payloads(&record, digest_secret, |entry| has_expired(entry) && redact_payload(entry).is_some())?;
-        Ok(redacted.unwrap_or(record))
+        let deferred_digests = list_deferred_digests(&record, has_expired)?;
+        Ok((redacted.unwrap_or(record), deferred_digests))
     }
 }

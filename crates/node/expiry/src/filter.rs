@@ -1,8 +1,8 @@
 //! Enforces the expiry set on records that are about to be served.
 
 use cbb_format::{
-    DecodedSegment, Entry, FormatError, Payload, Segment, SequenceRange, StoredRecord, StreamClass, Summary,
-    slice_segment,
+    DecodedSegment, Entry, FormatError, Hash, Payload, Segment, SequenceRange, StoredRecord, StreamClass, Summary,
+    SummaryFlags, slice_segment,
 };
 
 use crate::{ChainExpiry, ExpirySet, TypeSelection, Verdict, redact_payload, rewrite_payloads};
@@ -31,10 +31,40 @@ impl ExpirySet {
             let expiry = self.get_chain(&record.get_summary().stream.chain);
             let (tombstone, remainder) = omit_revoked_copy(expiry, record, digest_secret)?;
             output.extend(tombstone);
-            output.extend(remainder.map(|it| redact_record(expiry, it, digest_secret, &mut decoded)).transpose()?);
+            output.extend(
+                remainder.map(|remainder| redact_record(expiry, remainder, digest_secret, &mut decoded)).transpose()?,
+            );
         }
         Ok(output)
     }
+
+    /// Returns the digests of the deferred payloads whose entries in `records` have expired or are withheld. A deferred
+    /// payload has a receipt of its own, so only its entry shows whether a release concerns it. It blocks.
+    pub fn list_expired_deferred_digests(&self, records: &[StoredRecord]) -> Result<Vec<Hash>, FormatError> {
+        let mut digests = Vec::new();
+        for record in records.iter().filter(|record| self.may_filter(record.get_summary())) {
+            let &Summary { stream, received_at, .. } = record.get_summary();
+            let expiry = self.get_chain(&stream.chain);
+            let has_expired =
+                |entry: &Entry<'_>| expiry.judge_entry(entry, stream.class, received_at) != Verdict::Unexpired;
+            digests.extend(list_deferred_digests(record, has_expired)?);
+        }
+        Ok(digests)
+    }
+}
+
+/// Returns the digests of the deferred payloads of those entries of `record` that satisfy `is_selected`. It blocks.
+pub(crate) fn list_deferred_digests(
+    record: &StoredRecord,
+    is_selected: impl Fn(&Entry<'_>) -> bool,
+) -> Result<Vec<Hash>, FormatError> {
+    if record.is_tombstone() || !record.get_summary().flags.intersects(SummaryFlags::DEFERRED) {
+        return Ok(Vec::new());
+    }
+    let mut decoded = DecodedSegment::default();
+    decoded.decode_unverified(&Segment::parse(record.segment.clone())?)?;
+    let entries = decoded.iter_entries().filter(|entry| entry.header.flags.deferred && is_selected(entry));
+    Ok(entries.map(|entry| entry.payload.compute_digest(entry.header.sequence)).collect())
 }
 
 fn redact_record(
@@ -53,7 +83,8 @@ fn redact_record(
     if !decoded.iter_entries().any(|entry| must_redact(&entry)) {
         return Ok(record);
     }
-    let redacted = rewrite_payloads(&record, digest_secret, |it| must_redact(it) && redact_payload(it).is_some())?;
+    let redacted =
+        rewrite_payloads(&record, digest_secret, |entry| must_redact(entry) && redact_payload(entry).is_some())?;
     Ok(redacted.unwrap_or(record))
 }
 
@@ -87,7 +118,7 @@ fn omit_revoked_copy(
     decoded.decode(&segment)?;
     let mut remainder = Summary::extract(summary.stream, &segment, &decoded, summary.received_at, |_| true);
     remainder.anchors.retain(|anchor| summary.anchors.contains(anchor));
-    remainder.flags.insert_if(decoded.has_redaction(), cbb_format::SummaryFlags::REDACTED);
+    remainder.flags.insert_if(decoded.has_redaction(), SummaryFlags::REDACTED);
     let remainder = StoredRecord::new(remainder, &segment, &decoded, Some(digest_secret));
     Ok((Some(StoredRecord::new_tombstone(omitted)), Some(remainder)))
 }

@@ -6,16 +6,17 @@
 
 mod chain;
 mod copies;
-mod encoding;
+mod erased_ranges;
+mod erasure;
 mod filter;
 mod payloads;
 mod ranges;
 mod set;
 mod types;
 
-pub use chain::{ChainExpiry, Verdict};
-pub use copies::DueRun;
+pub use chain::{ChainExpiry, DueRun, Verdict};
+pub use erased_ranges::{ErasedRanges, PendingErasure};
 pub use payloads::{redact_payload, rewrite_payloads};
-pub use ranges::{ClockBound, ExpiredRanges, Release};
+pub use ranges::{ClockBound, ExpiredRanges, ForeignDeletions, Release};
 pub use set::{ExpiryChange, ExpirySet};
 pub use types::TypeSelection;

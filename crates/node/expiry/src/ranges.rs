@@ -59,3 +59,12 @@ pub struct Release {
     /// A record with a later receipt is not released. A record without a confirmed receipt is.
     pub received_until: Timestamp,
 }
+
+/// Entries that another history of the cluster has deleted. An import brings no tombstones, so only this explains their
+/// absence. It expires nothing: a hold of this history can keep a surviving copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignDeletions {
+    pub sequences: SequenceSet,
+    /// Each of the entries was received before this time.
+    pub received_before: Timestamp,
+}

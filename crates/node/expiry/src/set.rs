@@ -1,12 +1,15 @@
 //! The expiry set of a fleet, and its changes.
 
+mod encoding;
 use std::sync::{Arc, LazyLock};
 
-use cbb_format::ChainId;
+use cbb_format::{ChainId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::EncodedSet;
-use crate::{ChainExpiry, DueRun, ExpiredRanges, Release, TypeSelection};
+use crate::set::encoding::EncodedSet;
+use crate::{
+    ChainExpiry, DueRun, ErasedRanges, ExpiredRanges, ForeignDeletions, PendingErasure, Release, TypeSelection,
+};
 
 /// An addition to the expiry set. Applying a change twice has the effect of applying it once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,12 +20,23 @@ pub enum ExpiryChange {
     Release { chain: ChainId, release: Release },
     /// Identifies expired entries by hash, so that no release serves a copy of them. It expires no further sequence.
     AddDueRuns { chain: ChainId, runs: Vec<DueRun> },
+    /// States what another history has deleted.
+    AddForeignDeletions { chain: ChainId, deletions: ForeignDeletions },
+    /// Expires the payloads that an erasure selects.
+    Erase { chain: ChainId, ranges: ErasedRanges },
+    /// Replaces what an erasure has still to decide. Without sequences, it removes that.
+    SetPendingErasure { chain: ChainId, pending: PendingErasure },
 }
 
 impl ExpiryChange {
     /// Returns the chain that the change concerns.
     pub fn get_chain(&self) -> ChainId {
-        let (Self::Expire { chain, .. } | Self::Release { chain, .. } | Self::AddDueRuns { chain, .. }) = self;
+        let (Self::Expire { chain, .. }
+        | Self::Release { chain, .. }
+        | Self::AddDueRuns { chain, .. }
+        | Self::Erase { chain, .. }
+        | Self::SetPendingErasure { chain, .. }
+        | Self::AddForeignDeletions { chain, .. }) = self;
         *chain
     }
 }
@@ -71,8 +85,17 @@ impl ExpirySet {
                 }
                 expiry.add_ranges(ranges, has_branches);
             }
+            ExpiryChange::Erase { ranges, .. } => expiry.add_erased_ranges(ranges),
+            ExpiryChange::SetPendingErasure { pending, .. } => expiry.set_pending_erasure(pending),
             ExpiryChange::Release { release, .. } => expiry.add_release(release),
             ExpiryChange::AddDueRuns { runs, .. } => runs.into_iter().for_each(|run| expiry.add_run(run)),
+            ExpiryChange::AddForeignDeletions { deletions, .. } => {
+                let known = &mut expiry.foreign_deletions;
+                for &range in deletions.sequences.get_ranges() {
+                    known.sequences.insert(range);
+                    known.received_before = known.received_before.max(deletions.received_before);
+                }
+            }
         }
         let is_changed = expiry != **self.get_chain(&chain);
         if is_changed {
@@ -87,7 +110,16 @@ impl ExpirySet {
         for (&chain, expiry) in other.chains.iter().filter(|(chain, expiry)| self.get_chain(chain) != *expiry) {
             let ranges = expiry.ranges.iter().cloned();
             changes.extend(ranges.map(|ranges| ExpiryChange::Expire { chain, ranges, has_branches: true }));
+            changes.extend(expiry.erased_ranges.iter().cloned().map(|ranges| ExpiryChange::Erase { chain, ranges }));
             changes.push(ExpiryChange::AddDueRuns { chain, runs: expiry.runs.clone() });
+            let own_sequences = self.get_chain(&chain).list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
+            let deletions =
+                expiry.ranges.iter().filter(|ranges| ranges.types.is_all()).map(|ranges| ForeignDeletions {
+                    sequences: ranges.sequences.subtract(&own_sequences),
+                    received_before: ranges.received_before,
+                });
+            let deletions = deletions.chain([expiry.foreign_deletions.clone()]);
+            changes.extend(deletions.map(|deletions| ExpiryChange::AddForeignDeletions { chain, deletions }));
             changes.extend(expiry.releases.iter().cloned().map(|release| ExpiryChange::Release { chain, release }));
         }
         changes.retain(|change| merged.apply_change(change.clone()));

@@ -23,6 +23,14 @@ impl TypeSelection {
         Self { named_types: BTreeMap::new(), other_types: Some(true) }
     }
 
+    /// Returns the set of `names`, or of all event types if there is none.
+    pub fn from_names(names: &[String]) -> Self {
+        match names {
+            [] => Self::all(),
+            _ => Self { named_types: names.iter().map(|name| (name.clone(), true)).collect(), other_types: None },
+        }
+    }
+
     /// Whether `event_type` is in the set.
     pub fn contains(&self, event_type: &str) -> bool {
         !is_system_type(event_type) && self.named_types.get(event_type).copied().unwrap_or(self.has_other_types())

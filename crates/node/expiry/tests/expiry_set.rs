@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cbb_expiry::{ClockBound, ExpiredRanges, ExpiryChange, ExpirySet, Release, TypeSelection};
 use cbb_format::{
-    ChainId, DecodedSegment, NANOSECONDS_PER_SECOND, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass,
-    Summary, Timestamp,
+    ChainId, DecodedSegment, EntryFlags, NANOSECONDS_PER_SECOND, Segment, SequenceRange, SequenceSet, StoredRecord,
+    StreamClass, Summary, Timestamp,
 };
 use cbb_storage::testing::{DIGEST_SECRET, START_TIME, TestChain};
 
@@ -149,5 +149,22 @@ fn measure_chain_bytes(hold_count: u64) -> usize {
 
 #[test]
 fn size_follows_the_rules_and_holds_and_not_the_passes() {
-    assert_eq!([0, 10, 100].map(measure_chain_bytes), [155, 221, 726]);
+    assert_eq!([0, 10, 100].map(measure_chain_bytes), [157, 223, 728]);
+}
+
+#[test]
+fn release_of_late_copies_keeps_the_deferred_payload_of_the_original_expired() {
+    let (mut chain, mut set) = (create_chain(4), ExpirySet::default());
+    chain.append_entry("camera", vec![1], EntryFlags { deferred: true, ..Default::default() }, Vec::new());
+    let original = chain.build_record(2, 4);
+    let copy = resend_record(original.clone(), StreamClass::Sealed, chain.time + 2 * DAY_NS);
+    set.apply_change(expire_record(&original, TypeSelection::all(), chain.time + DAY_NS));
+    let count_expired = |set: &ExpirySet| {
+        [&original, &copy].map(|record| set.list_expired_deferred_digests(std::slice::from_ref(record)).unwrap().len())
+    };
+    assert_eq!(count_expired(&set), [1, 1]);
+    let sequences = SequenceSet::from_iter([SequenceRange::ALL]);
+    let release = Release { class: StreamClass::Sealed, sequences, received_until: chain.time + 2 * DAY_NS };
+    set.apply_change(ExpiryChange::Release { chain: chain.stream.chain, release });
+    assert_eq!(count_expired(&set), [1, 0]);
 }

@@ -6,6 +6,8 @@ use cbb_api::access::Permission;
 use cbb_api::audit::{AuditFilter, AuditList, DEFAULT_AUDIT_LIMIT, MAX_AUDIT_LIMIT};
 use cbb_api::degradation::Degradation;
 use cbb_server::audit::AuditQuery;
+use jiff::civil::{Date, Time};
+use jiff::tz::Offset;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -15,13 +17,15 @@ pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(list_audit_entries))
 }
 
-fn parse_time(parameter: &str, text: Option<&str>, default: i64) -> Result<i64, HttpError> {
+/// Returns `default` without a `text`. A plain date is in UTC, and stands for its `time_of_day`.
+fn parse_time(parameter: &str, text: Option<&str>, default: i64, time_of_day: Time) -> Result<i64, HttpError> {
     let Some(text) = text else {
         return Ok(default);
     };
-    let time = text.parse::<jiff::Timestamp>().map_err(|_| {
+    let parse_date = |_| Offset::UTC.to_timestamp(Date::strptime("%Y-%m-%d", text)?.to_datetime(time_of_day));
+    let time = text.parse::<jiff::Timestamp>().or_else(parse_date).map_err(|_| {
         HttpError::invalid_input(format!(
-            "{parameter} is {text:?}; expected an RFC 3339 time such as 2027-01-08T14:02:10Z"
+            "{parameter} is {text:?}; expected an RFC 3339 time such as 2027-01-08T14:02:10Z, or a date"
         ))
     })?;
     Ok(time.as_nanosecond().clamp(i64::MIN.into(), i64::MAX.into()) as i64)
@@ -38,8 +42,8 @@ async fn list_audit_entries(
     if let Some(site) = &filter.site {
         principal.authorize_site(Permission::ReadAudit, site)?;
     }
-    let times =
-        parse_time("from", filter.from.as_deref(), i64::MIN)?..=parse_time("to", filter.to.as_deref(), i64::MAX)?;
+    let times = parse_time("from", filter.from.as_deref(), i64::MIN, Time::MIN)?
+        ..=parse_time("to", filter.to.as_deref(), i64::MAX, Time::MAX)?;
     if times.is_empty() {
         return Err(HttpError::invalid_input("`from` is after `to`"));
     }

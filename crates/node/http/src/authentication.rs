@@ -18,6 +18,7 @@ use cbb_format::PublicKey;
 use cbb_server::credentials::{TokenSecret, format_token_id, verify_node_credential};
 use cbb_server::revocations::Credential;
 
+use crate::oidc::Identification;
 use crate::{AppState, HttpError, Principal};
 
 /// How long a request waits for this node to learn a token that was just created.
@@ -31,7 +32,9 @@ fn get_credential(headers: &HeaderMap) -> Result<&str, HttpError> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
         Some((scheme, credential)) if scheme.eq_ignore_ascii_case("bearer") => Ok(credential.trim()),
-        _ => Err(build_refusal("no credential: send the header `Authorization: Bearer TOKEN`")),
+        _ => Err(build_refusal(
+            "no credential: set `token` in client.toml or run `cbb login`; a program sends the header `Authorization: Bearer TOKEN`",
+        )),
     }
 }
 
@@ -84,9 +87,6 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
     }
     Ok(token)
 }
-
-/// A caller whose credential is authentic, and the refusal if it grants nothing on the requested route.
-pub(crate) type Identification = (Principal, Option<HttpError>);
 
 async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Identification, HttpError> {
     let credential = get_credential(headers)?;

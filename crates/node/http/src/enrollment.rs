@@ -109,7 +109,8 @@ fn is_in_service_as(robot: &cbb_control_state::Robot, name: &str) -> bool {
 fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
     let RobotKeys { public_key, chain } = robot.keys;
     check_not_revoked(state, public_key)?;
-    let is_repeated = state.robots.get_by_public_key(&public_key).is_some_and(|it| is_in_service_as(it, &robot.name));
+    let is_repeated =
+        state.robots.get_by_public_key(&public_key).is_some_and(|owner| is_in_service_as(owner, &robot.name));
     if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
         let (robot, time) = (existing.id, now);
         let replace_keys = Command::ReplaceRobotKeys { robot, public_key, time };
@@ -150,8 +151,8 @@ async fn enroll_robots(
     let commands = commands.collect::<Result<Vec<_>, _>>()?;
     for (robots, commands) in request.robots.chunks(ROBOTS_PER_COMMAND).zip(commands.chunks(ROBOTS_PER_COMMAND)) {
         let robots = robots.iter().map(|robot| ([robot.site.clone()].into(), robot));
-        let acts = split_by_site(robots, |robots| json!({ "robots": robots, "replace": request.replace }));
-        state.propose_audited_acts(&principal, "robot.enroll", acts, Command::Atomic(commands.to_vec())).await?;
+        let actions = split_by_site(robots, |robots| json!({ "robots": robots, "replace": request.replace }));
+        state.propose_audited_actions(&principal, "robot.enroll", actions, Command::Atomic(commands.to_vec())).await?;
     }
     let registry = state.node.control.get_state();
     let robots = request.robots.iter().map(|robot| describe_enrolled_robot(&registry, &robot.name));
@@ -200,8 +201,9 @@ async fn enroll_with_token(
     let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: spending_key });
     // Public keys are in every bundle, so naming a registered one proves nothing and must change nothing.
     let owner = registry.robots.get_by_public_key(&keys.public_key);
-    let is_repeated = owner
-        .is_some_and(|owner| is_in_service_as(owner, &robot.name) && owner.chains.iter().any(|it| it.id == keys.chain));
+    let is_repeated = owner.is_some_and(|owner| {
+        is_in_service_as(owner, &robot.name) && owner.chains.iter().any(|chain| chain.id == keys.chain)
+    });
     match token.find_spending_key(&registry) {
         Some(key) if [keys.public_key, spending_key].contains(&key) && is_repeated => {
             check_not_revoked(&registry, keys.public_key)?;

@@ -42,7 +42,7 @@ impl HttpError {
         Self::new(ErrorCode::Unavailable, message)
     }
 
-    /// Creates a 503 error with a retry time, before which the client does not ask again.
+    /// Creates a 503 error with a retry time, before which the client asks no node again.
     pub fn overloaded(message: impl Display) -> Self {
         Self(ErrorBody { retry_after_s: Some(OVERLOAD_RETRY_AFTER_S), ..Self::unavailable(message).0 })
     }

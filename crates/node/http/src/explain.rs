@@ -42,14 +42,15 @@ pub fn convert_question(request: &ExplainRequest, time_zone: &str) -> Result<Que
     }
     let parse_time = |parameter, text: &str| {
         parse_instant(parameter, text, date.as_deref(), time_zone)
-            .map_err(|it| QueryError::InvalidInput(it.to_string()))
+            .map_err(|error| QueryError::InvalidInput(error.to_string()))
     };
     let parse_horizon = |text: &str| {
         // A duration may also be written like a time of day.
-        if text.contains(':') {
+        if text.contains(':') || text.parse::<jiff::civil::Date>().is_ok() {
             return parse_time("since", text).map(Horizon::Time);
         }
-        let duration_ns = text.parse::<SignedDuration>().ok().and_then(|it| i64::try_from(it.as_nanos()).ok());
+        let duration_ns =
+            text.parse::<SignedDuration>().ok().and_then(|duration| i64::try_from(duration.as_nanos()).ok());
         duration_ns.filter(|duration_ns| *duration_ns >= 0).map(Horizon::Before).ok_or_else(|| {
             QueryError::InvalidInput(format!("since {text:?} is neither a time nor a duration such as 30s, 5min or 2h"))
         })
@@ -67,11 +68,23 @@ pub fn convert_question(request: &ExplainRequest, time_zone: &str) -> Result<Que
     Question::from_subject(subject, options)
 }
 
+fn get_robot_name(request: &ExplainRequest) -> &str {
+    let reference = request.event.rsplit_once(':').filter(|_| request.at.is_none());
+    reference.map_or(&request.event, |(robot, _)| robot)
+}
+
+/// Returns the latest site of the robot of `request` that the caller may read.
+fn find_latest_site(state: &AppState, principal: &Principal, request: &ExplainRequest) -> Option<String> {
+    let control_state = state.node.control.get_state();
+    let placements = control_state.robots.get_by_name(get_robot_name(request))?.site_history.iter().rev();
+    let mut sites = placements.filter_map(|placement| control_state.sites.get(placement.site));
+    sites.find(|site| principal.can_access_site(&site.name)).map(|site| site.name.clone())
+}
+
 /// Returns the time zone of the site in which the robot of `request` was at its local time, among those that the caller may read.
 fn find_time_zone(state: &AppState, principal: &Principal, request: &ExplainRequest) -> Result<String, HttpError> {
-    let reference = request.event.rsplit_once(':').filter(|_| request.at.is_none());
     let control_state = state.node.control.get_state();
-    let robot = control_state.robots.get_by_name(reference.map_or(&request.event, |(robot, _)| robot));
+    let robot = control_state.robots.get_by_name(get_robot_name(request));
     let history = Vec::from_iter(robot.into_iter().flat_map(|robot| &robot.site_history));
     let text = request.at.as_deref().or(request.since.as_deref()).unwrap_or_default();
     let (mut last_time_zone, mut time_zones) = ("UTC", BTreeMap::new());
@@ -103,7 +116,8 @@ async fn explain_events(
     Json(request): Json<ExplainRequest>,
 ) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
-    let queries = principal.open_queries(&state);
+    let site = find_latest_site(&state, &principal, &request).unwrap_or_default();
+    let queries = principal.admit_query(&state, &site).await?;
     let outcome = loop {
         let time_zone = find_time_zone(&state, &principal, &request)?;
         let outcome = queries.explain(convert_question(&request, &time_zone)?).await;
@@ -117,8 +131,8 @@ async fn explain_events(
         .iter()
         .flat_map(|(result, list)| list.get_ids().iter().map(|&id| result.get_answer().get_event_by_id(id)));
     let sites = events.flat_map(|event| event.robot_record().iter_sites(event.interval()));
-    let acts = repeat_at_sites(Vec::from_iter(sites.filter(|site| principal.can_access_site(site))), &request)?;
-    state.record_acts(&principal, "explain", acts).await?;
+    let actions = repeat_at_sites(Vec::from_iter(sites.filter(|site| principal.can_access_site(site))), &request)?;
+    state.record_actions(&principal, "explain", actions).await?;
     let (result, list) = outcome?;
     if !request.proof {
         return Ok(respond_with_events(result, list));

@@ -52,7 +52,8 @@ async fn list_findings(
         .into_iter()
         .map(|finding| Arc::new(FindingRecord { id: finding.get_id(), finding, version: 0, annotations: Vec::new() }));
     let mut records: Vec<_> = list.recorded.into_iter().chain(pending).collect();
-    let robots = Vec::from_iter(records.iter().flat_map(|it| [it.finding.robot, it.finding.other_robot]).flatten());
+    let robots =
+        Vec::from_iter(records.iter().flat_map(|record| [record.finding.robot, record.finding.other_robot]).flatten());
     if let Some(id) = robots.into_iter().find(|id| registry.robots.get(*id).is_none()) {
         return Err(HttpError::new(
             ErrorCode::Unavailable,
@@ -61,17 +62,19 @@ async fn list_findings(
     }
     let scope = principal.get_scope();
     let listed_scope = filter.site.clone().map_or(scope.clone(), |site| SiteScope::Sites([site].into()));
-    records.retain(|it| {
-        contains_finding(&listed_scope, &registry, &it.finding)
-            && filter.kind.is_none_or(|kind| kind == it.finding.kind)
+    records.retain(|record| {
+        contains_finding(&listed_scope, &registry, &record.finding)
+            && filter.kind.is_none_or(|kind| kind == record.finding.kind)
     });
     if filter.evidence {
         let sites = match &listed_scope {
             SiteScope::Sites(sites) => sites.clone(),
-            SiteScope::All => records.iter().flat_map(|it| list_finding_sites(&registry, &it.finding)).collect(),
+            SiteScope::All => {
+                records.iter().flat_map(|record| list_finding_sites(&registry, &record.finding)).collect()
+            }
         };
-        let acts = repeat_at_sites(sites, &json!({ "robot": filter.robot, "kind": filter.kind }))?;
-        state.record_acts(&principal, "finding.read_evidence", acts).await?;
+        let actions = repeat_at_sites(sites, &json!({ "robot": filter.robot, "kind": filter.kind }))?;
+        state.record_actions(&principal, "finding.read_evidence", actions).await?;
     }
     let findings = records.iter().map(|record| FindingInfo {
         evidence_base64: (filter.evidence && contains_evidence(&scope, &registry, &record.finding))
@@ -118,11 +121,11 @@ async fn annotate_finding(
         // An id can be computed, so another error would disclose that another site has the finding.
         return Err(CommandError::not_found("finding", request.id).into());
     }
-    let acts = repeat_at_sites(list_finding_sites(&registry, finding), &request)?;
+    let actions = repeat_at_sites(list_finding_sites(&registry, finding), &request)?;
     let annotation =
         Annotation { author: principal.name.clone(), time: state.node.get_wall_time(), text: request.text.clone() };
     let command = Command::AnnotateFinding { finding: request.id, annotation };
-    state.propose_audited_acts(&principal, "finding.annotate", acts, command).await?;
+    state.propose_audited_actions(&principal, "finding.annotate", actions, command).await?;
     let registry = state.node.control.get_state();
     Ok(Json(describe_finding(&registry, &*find_record(&registry)?)))
 }

@@ -4,8 +4,12 @@ mod audit;
 mod authentication;
 mod backup;
 mod body_limits;
+mod capture;
+mod cases;
+mod client_link;
 mod compression;
 mod enrollment;
+mod erasure;
 mod error;
 pub mod explain;
 mod extract;
@@ -24,9 +28,11 @@ mod openapi;
 mod parts;
 mod placement;
 mod principal;
+mod progress;
 pub mod query;
 pub mod query_encoding;
 pub mod report;
+mod request_counters;
 mod request_metrics;
 mod robots;
 mod salvage;
@@ -37,7 +43,9 @@ mod sites;
 mod state;
 mod status;
 mod stream;
+mod tables;
 mod tokens;
+mod triggers;
 pub mod workbench;
 
 use std::sync::Arc;
@@ -53,6 +61,7 @@ use tower_http::set_header::SetResponseHeaderLayer;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 use utoipa_axum::router::OpenApiRouter;
 
+pub use client_link::TcpPath;
 pub use error::HttpError;
 pub use extract::{Json, Query};
 pub use openapi::build_openapi_document;
@@ -77,6 +86,9 @@ fn build_one_use_token_routes() -> OpenApiRouter<AppState> {
 fn build_authenticated_routes() -> OpenApiRouter<AppState> {
     let groups = [
         audit::build_routes(),
+        capture::build_routes(),
+        erasure::build_routes(),
+        cases::build_routes(),
         enrollment::build_routes(),
         explain::build_routes(),
         search::build_routes(),
@@ -98,7 +110,9 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         sites::build_routes(),
         status::build_routes(),
         stream::build_routes(),
+        tables::build_routes(),
         tokens::build_routes(),
+        triggers::build_routes(),
         workbench::build_routes(),
     ];
     groups.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
@@ -125,6 +139,7 @@ pub fn build_router(node: Arc<Node>) -> Router {
             HttpError::internal("the handler panicked; see the node's log").into_response()
         }))
         .layer(middleware::from_fn_with_state(state.clone(), request_metrics::observe_request))
+        .layer(middleware::from_fn_with_state(state.node.platform.clone(), progress::send_heartbeats))
         .layer(set_header(header::CACHE_CONTROL, "no-store"))
         .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .with_state(state)

@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::HttpError;
+use crate::{HttpError, TcpPath};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also closes idle connections, so it exceeds the client's pool timeout.
@@ -47,8 +47,9 @@ impl Drop for RequestGuard {
 }
 
 /// Returns `router` for the requests of `connection`.
-fn track_requests(router: Router, connection: Arc<CountedConnection>) -> Router {
-    Router::new().fallback(async move |request: Request| {
+fn track_requests(router: Router, connection: Arc<CountedConnection>, path: TcpPath) -> Router {
+    Router::new().fallback(async move |mut request: Request| {
+        request.extensions_mut().insert(path);
         connection.set_busy(true);
         let guard = RequestGuard(connection);
         let keep_guard = move |error| (error, &guard).0;
@@ -77,12 +78,13 @@ pub(crate) async fn serve_listener(
                 continue;
             }
         };
+        let path = TcpPath::read(&stream);
         let serve = |router| serve_socket(stream, tls.clone(), router, connections.watcher());
         let (host, HttpLimits { connections: max_count, connections_per_address: max_host_count, .. }) =
-            (peer_address.ip().to_string(), &limits);
+            (peer_address.ip().to_canonical().to_string(), &limits);
         match table.add_connection(&host, max_count.get(), max_host_count.get()).map(Arc::new) {
             Ok(counted) => {
-                let connection = serve(track_requests(router.clone(), counted.clone()));
+                let connection = serve(track_requests(router.clone(), counted.clone(), path));
                 tokio::spawn(async move {
                     tokio::select! {
                         biased;

@@ -34,7 +34,7 @@ impl From<LogError> for HttpError {
 }
 
 async fn describe_log(state: &AppState) -> Result<Json<LogStatus>, HttpError> {
-    let control_state = state.get_recent_state().await;
+    let control_state = state.get_recent_log_state().await;
     let (log, settings) = (&control_state.transparency, &control_state.transparency.settings);
     let witnesses =
         settings.witnesses.iter().map(|witness| WitnessInfo { key: witness.key.to_string(), url: witness.url.clone() });
@@ -151,6 +151,6 @@ async fn list_log_entries(
         )));
     }
     let indexes = range.start..range.start.saturating_add(range.count);
-    let entries = state.node.transparency.read_entries(state.get_recent_state().await, indexes.clone()).await?;
+    let entries = state.node.transparency.read_entries(state.get_recent_log_state().await, indexes.clone()).await?;
     Ok(Json(LogEntryList { entries: indexes.zip(entries).map(describe_entry).collect() }))
 }

@@ -1,12 +1,14 @@
 //! Verification of OpenID Connect ID tokens, which clients send as bearer
 //! credentials. No session is stored, so login works without a Raft majority.
 
+mod user_info;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use cbb_api::ErrorCode;
-use cbb_api::access::{LoginSettings, Role};
+use cbb_api::access::{ACCESS_TOKEN_SEPARATOR, LoginSettings, Role};
 use cbb_api::external::{ExternalClient, parse_secure_url};
 use cbb_format::NANOSECONDS_PER_SECOND;
 use cbb_server::config::OidcConfig;
@@ -16,7 +18,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde_json::{Map, Value};
 use tokio::time::Instant;
 
-use crate::authentication::Identification;
+use self::user_info::UserInfoCache;
 use crate::{HttpError, Principal};
 
 /// A token that no known key has signed fetches the provider's keys at most this often.
@@ -70,16 +72,21 @@ pub(crate) struct OidcVerifier {
     config: OidcConfig,
     key_set: ArcSwap<KeySet>,
     refresh_lock: tokio::sync::Mutex<()>,
+    user_info: UserInfoCache,
 }
 
 fn build_refusal(cause: impl std::fmt::Display) -> HttpError {
     HttpError::new(ErrorCode::Unauthenticated, format!("invalid ID token: {cause}; run `cbb login`"))
 }
 
-/// Requires that the token was issued to `client_id` alone.
-fn check_client(claims: &Value, client_id: &str) -> Result<(), HttpError> {
+/// Requires that the token was issued to `client_id`, and for no untrusted audience.
+fn check_client(claims: &Value, config: &OidcConfig) -> Result<(), HttpError> {
     let audiences = claims["aud"].as_array().map_or(std::slice::from_ref(&claims["aud"]), Vec::as_slice);
-    match audiences.iter().chain(claims.get("azp")).find(|client| **client != client_id) {
+    let is_trusted = |audience: &&Value| {
+        claims.get("azp").is_some() && config.trusted_audiences.iter().any(|trusted| *audience == trusted)
+    };
+    let mut clients = audiences.iter().filter(|audience| !is_trusted(audience)).chain(claims.get("azp"));
+    match clients.find(|client| **client != config.client_id) {
         Some(client) => Err(build_refusal(format!("its `aud` or `azp` names {client}, which is not oidc.client_id"))),
         None => Ok(()),
     }
@@ -99,12 +106,18 @@ fn check_times(claims: &Value, now: i64) -> Result<(), HttpError> {
 
 impl OidcVerifier {
     pub(crate) fn new(config: OidcConfig) -> Self {
-        Self { config, key_set: ArcSwap::default(), refresh_lock: Default::default() }
+        Self {
+            config,
+            key_set: ArcSwap::default(),
+            refresh_lock: Default::default(),
+            user_info: UserInfoCache::default(),
+        }
     }
 
     pub(crate) fn get_login_settings(&self) -> LoginSettings {
-        let OidcConfig { issuer, client_id, scopes, .. } = self.config.clone();
-        LoginSettings { issuer, client_id, scopes }
+        let OidcConfig { issuer, client_id, scopes, name_claim, groups_claim, grants, .. } = self.config.clone();
+        let groups_claim = grants.iter().any(|grant| !grant.groups.is_empty()).then_some(groups_claim);
+        LoginSettings { issuer, client_id, scopes, claims: [name_claim].into_iter().chain(groups_claim).collect() }
     }
 
     async fn fetch_keys(&self) -> Result<Vec<Jwk>, Box<dyn std::error::Error + Send + Sync>> {
@@ -155,12 +168,13 @@ impl OidcVerifier {
         })
     }
 
-    /// Checks the signature, issuer, audience and times of `id_token`, and applies the first grant that matches.
+    /// Checks the signature, issuer, audience and times of the ID token in `credential`, and applies the first grant that matches.
     pub(crate) async fn verify_id_token(
         self: &Arc<Self>,
-        id_token: &str,
+        credential: &str,
         now: i64,
     ) -> Result<Identification, HttpError> {
+        let (id_token, access_token) = credential.split_once(ACCESS_TOKEN_SEPARATOR).unwrap_or((credential, ""));
         let header = jsonwebtoken::decode_header(id_token).map_err(build_refusal)?;
         if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
             return Err(build_refusal("it is not signed with a public key algorithm"));
@@ -171,16 +185,23 @@ impl OidcVerifier {
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
         // The library would compare the times with the machine's clock.
         (validation.validate_exp, validation.validate_nbf) = (false, false);
-        let claims = self.decode_token(id_token, header.kid.as_deref(), &validation).await?;
+        let mut claims = self.decode_token(id_token, header.kid.as_deref(), &validation).await?;
         if !claims["iss"].is_string() {
             return Err(build_refusal("its `iss` is not a string"));
         }
-        check_client(&claims, &self.config.client_id)?;
+        check_client(&claims, &self.config)?;
         check_times(&claims, now)?;
 
+        let user_info_error = match access_token {
+            "" => None,
+            _ => self.user_info.add_claims(&self.config.issuer, access_token, &mut claims).await.err(),
+        };
+        let user_info_error = user_info_error.map(|cause| format!(" (UserInfo: {cause})")).unwrap_or_default();
         let name_claim = &self.config.name_claim;
-        let user =
-            claims[name_claim].as_str().ok_or_else(|| build_refusal(format!("it has no claim {name_claim:?}")))?;
+        let user = (claims[name_claim].as_str())
+            .ok_or_else(|| build_refusal(format!("it has no claim {name_claim:?}{user_info_error}")))?;
+        let is_user =
+            |name: &String| if name_claim == "email" { name.eq_ignore_ascii_case(user) } else { name == user };
         if name_claim == "email" && claims.get("email_verified").is_some_and(|value| *value != true && *value != "true")
         {
             return Err(build_refusal("its email address is not verified"));
@@ -193,11 +214,11 @@ impl OidcVerifier {
             .config
             .grants
             .iter()
-            .find(|grant| grant.users.iter().any(|name| name == user) || grant.groups.iter().any(is_member));
+            .find(|grant| grant.users.iter().any(is_user) || grant.groups.iter().any(is_member));
         let refusal = grant.is_none().then(|| {
             HttpError::new(
                 ErrorCode::Forbidden,
-                format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups"),
+                format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups{user_info_error}"),
             )
         });
         let (role, sites) =
@@ -205,3 +226,6 @@ impl OidcVerifier {
         Ok((Principal { name: format!("oidc:{user}"), role, sites, credential: None }, refusal))
     }
 }
+
+/// A caller whose credential is authentic, and the refusal if it grants nothing on the requested route.
+pub(crate) type Identification = (Principal, Option<HttpError>);

@@ -8,13 +8,16 @@ use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, PlanParameters, QueryPlanRequest};
+use cbb_api::progress::list_header_fields;
 use cbb_api::query::ExportRequest;
 use cbb_evidence::BundleVersion;
-use futures::{FutureExt, StreamExt, stream};
+use cbb_platform::Progress;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::sync::oneshot;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::client_link::ClientLink;
 use crate::compression::compress_text;
 use crate::query::{
     audit_other_sites, check_window, describe_bundle, describe_result, gather_export, render_result, resolve_selection,
@@ -28,6 +31,14 @@ pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
 
 fn respond_with_frames(headers: impl IntoResponseParts, frames: cbb_query::Body) -> Response {
     ([(CONTENT_TYPE, FRAMES_MEDIA_TYPE)], headers, Body::from_stream(frames)).into_response()
+}
+
+/// Returns the items of `source`, which advances also while the connection is busy. Dropping the result cancels it.
+fn run_in_task<T: Send + 'static>(source: impl Stream<Item = T> + Send + 'static) -> impl Stream<Item = T> {
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    let (task, handle) = source.map(Ok).forward(sender).remote_handle();
+    tokio::spawn(task);
+    stream::select(receiver, handle.into_stream().filter_map(|_| std::future::ready(None)))
 }
 
 fn check_client_version(parameters: &PlanParameters) -> Result<(), HttpError> {
@@ -45,14 +56,16 @@ fn check_client_version(parameters: &PlanParameters) -> Result<(), HttpError> {
 async fn plan_export(
     State(state): State<AppState>,
     principal: Principal,
+    link: ClientLink,
     Query(parameters): Query<PlanParameters>,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
     check_client_version(&parameters)?;
-    let (sender, prefetch) = oneshot::channel();
+    let ((sender, prefetch), platform) = (oneshot::channel(), state.node.platform.clone());
+    let plan_link = link.clone();
     let mut plan = Box::pin(async move {
         let sender = parameters.prefetch.then_some(sender);
-        let (result, sources, issuer) = gather_export(&state, &principal, request, sender).await?;
+        let (result, sources, issuer) = gather_export(&state, &principal, request, &plan_link, sender).await?;
         Ok::<_, HttpError>((describe_bundle(&result, &sources), result.into_export_plan(&issuer, sources)))
     });
     let list = tokio::select! {
@@ -61,16 +74,18 @@ async fn plan_export(
         Ok(list) = prefetch => list,
     };
     let encode_frame = |frame: Frame| stream::iter(frame.encode(Bytes::new()).map(Ok));
-    let rest = plan.map(move |plan| {
-        let Ok((headers, frames)) = plan else {
-            return encode_frame(Frame::End).boxed();
-        };
-        let response = (headers, ()).into_response();
-        let fields =
-            response.headers().iter().map(|(name, it)| (name.to_string(), Bytes::copy_from_slice(it.as_bytes())));
-        encode_frame(Frame::Headers(fields.collect())).chain(frames).boxed()
+    let mut padding = link.start_padding(list.parts.iter().map(|part| part.byte_count).sum());
+    let rest = run_in_task(platform.watch_progress(plan)).flat_map(move |step| match step {
+        Progress::Heartbeat => {
+            stream::iter(Frame::Progress.encode(vec![0; padding.take_bytes()].into()).map(Ok)).boxed()
+        }
+        Progress::Done(Err(_)) => encode_frame(Frame::End).boxed(),
+        Progress::Done(Ok((headers, frames))) => {
+            let fields = list_header_fields((headers, ()).into_response().headers());
+            encode_frame(Frame::Headers(fields)).chain(frames).boxed()
+        }
     });
-    Ok(respond_with_frames((), encode_frame(Frame::Prefetch(list)).chain(rest.flatten_stream()).boxed()))
+    Ok(respond_with_frames((), encode_frame(Frame::Prefetch(list)).chain(rest).boxed()))
 }
 
 /// Like `/v1/export/plan`, for the evidence of a query. It does not wait for the log or its witnesses.
@@ -78,6 +93,7 @@ async fn plan_export(
 async fn plan_query(
     State(state): State<AppState>,
     principal: Principal,
+    link: ClientLink,
     headers: HeaderMap,
     Query(parameters): Query<PlanParameters>,
     Json(request): Json<QueryPlanRequest>,
@@ -88,8 +104,11 @@ async fn plan_query(
         Err(error) if request.format.is_none() => return Err(error),
         result => result.is_ok(),
     };
+    let queries = &principal.admit_query(&state, &selection.site).await?;
+    let issuer =
+        queries.create_part_issuer(&principal.name, Default::default()).with_initial_window(link.get_initial_window());
+    link.announce_connections(&issuer, &selection);
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let queries = &principal.open_queries(&state);
     let run = async {
         Ok(match can_client_evaluate {
             true => queries.run_client_query(selection, request.format.is_some()).await?,
@@ -102,7 +121,6 @@ async fn plan_query(
     if let Some(format) = request.format.filter(|_| !is_for_client) {
         return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));
     }
-    let issuer = queries.create_part_issuer(&principal.name, Default::default());
     Ok(respond_with_frames(describe_result(&result), result.into_query_plan(&issuer)))
 }
 

@@ -65,6 +65,14 @@ impl Principal {
         Err(self.build_refusal(&format!("has no access to the site of {subject}")))
     }
 
+    /// Requires that the caller is `owner`, who has created `subject`, or an administrator.
+    pub(crate) fn authorize_creator(&self, owner: &str, subject: &str) -> Result<(), HttpError> {
+        if self.name == owner || self.role == Role::Administrator {
+            return Ok(());
+        }
+        Err(self.build_refusal(&format!("is not the owner of {subject}; ask {owner:?} or an administrator")))
+    }
+
     fn build_refusal(&self, cause: &str) -> HttpError {
         let message = format!("{:?} with role {} {cause}", self.name, self.role.as_str());
         HttpError::new(ErrorCode::Forbidden, message)

@@ -27,6 +27,7 @@ use tokio::sync::{mpsc, oneshot};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::client_link::ClientLink;
 use crate::compression::compress_text;
 use crate::lookup::find_site;
 use crate::query_encoding::{describe_encoding, encode_answer};
@@ -162,8 +163,8 @@ pub(crate) async fn audit_other_sites(
         );
     }
     let robots = robots.into_iter().map(|(site, robot)| ([site.to_owned()].into(), robot));
-    let acts = split_by_site(robots, |robots| serde_json::json!({ "context_robots": robots }));
-    state.record_acts(principal, action, acts).await
+    let actions = split_by_site(robots, |robots| serde_json::json!({ "context_robots": robots }));
+    state.record_actions(principal, action, actions).await
 }
 
 /// Streams the events of a selection in causal order, after its coverage and findings.
@@ -178,8 +179,8 @@ async fn run_query(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let window = selection.window();
+    let queries = principal.admit_query(&state, &selection.site).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let queries = principal.open_queries(&state);
     let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection).await?) })?;
     check_window(&state, &request.selection, window)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
@@ -202,7 +203,7 @@ async fn export_bundle(
     principal: Principal,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
-    let (result, log, issuer) = gather_export(&state, &principal, request, None).await?;
+    let (result, log, issuer) = gather_export(&state, &principal, request, &ClientLink::default(), None).await?;
     Ok(respond_with_bundle(result, log, &issuer))
 }
 
@@ -211,6 +212,7 @@ pub(crate) async fn gather_export(
     state: &AppState,
     principal: &Principal,
     request: ExportRequest,
+    link: &ClientLink,
     prefetch: Option<oneshot::Sender<PartList>>,
 ) -> Result<(QueryResult, BundleSources, PartIssuer), HttpError> {
     let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
@@ -218,8 +220,9 @@ pub(crate) async fn gather_export(
     let redaction = Redaction { types: request.redacted_types.clone(), robots: request.redacted_robots.clone() };
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let prefetch = prefetch.filter(|_| redaction == Redaction::default());
-    let (queries, (sender, mut receiver)) = (principal.open_queries(state), mpsc::channel(1));
-    let issuer = queries.create_part_issuer(&principal.name, redaction);
+    let (queries, (sender, mut receiver)) = (principal.admit_query(state, &selection.site).await?, mpsc::channel(1));
+    let issuer = queries.create_part_issuer(&principal.name, redaction).with_initial_window(link.get_initial_window());
+    link.announce_connections(&issuer, &selection);
     let export =
         queries.run_export(selection, prefetch.is_some().then_some((&issuer, sender)), &state.node.transparency);
     let audit = async {
@@ -243,7 +246,8 @@ pub(crate) async fn gather_export(
 
 /// Refuses a name in `redacted_types` that no entry of `answer` has.
 fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<(), HttpError> {
-    let has_type = |name: &str| !is_system_type(name) && answer.get_robots().iter().any(|it| it.has_event_type(name));
+    let has_type =
+        |name: &str| !is_system_type(name) && answer.get_robots().iter().any(|robot| robot.has_event_type(name));
     match redacted_types.iter().find(|name| !has_type(name)) {
         Some(name) => Err(HttpError::invalid_input(format!(
             "cannot redact type {name:?}: the bundle has no such event, or it is a cbb. type; correct or omit the name"
@@ -259,15 +263,10 @@ pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl
         .warning
         .as_ref()
         .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
-    let describe_defect = |cause: &String| {
-        let message = format!(
-            "The bundle does not verify with the cluster's trust root: {cause}. Check `cbb log status`, and export again."
-        );
-        Warning::new(WarningKind::BundleUnverifiable, message)
-    };
     // The requester of a path's proof has asked for no coverage.
     let answer_warnings = summary.warnings.iter().filter(|warning| warning.kind != WarningKind::PathWithoutCoverage);
-    let warnings = Vec::from_iter(answer_warnings.cloned().chain(log.warning.iter().map(describe_defect)));
+    let warnings =
+        Vec::from_iter(answer_warnings.cloned().chain(log.warning.as_deref().map(Warning::from_unverifiable_bundle)));
     let attested_count = [(ATTESTED_CAUSES_HEADER, summary.omitted_context_count.to_string())];
     (
         describe_result(result),

@@ -66,10 +66,14 @@ pub fn convert_report<'a>(
 ) -> Result<IncidentReport<'a>, QueryError> {
     validate_contents(contents)?;
     let resolve = |text: &String| Ok(text.parse::<EventReference>()?.resolve(&bundle.answer)?.id());
-    let key_events =
-        contents.events.as_ref().map(|it| it.iter().map(resolve).collect::<Result<_, QueryError>>()).transpose()?;
+    let key_events = contents
+        .events
+        .as_ref()
+        .map(|references| references.iter().map(resolve).collect::<Result<_, QueryError>>())
+        .transpose()?;
+    let focus = contents.focus.as_ref().map(resolve).transpose()?;
     let (title, note) = (&contents.title, &contents.note);
-    Ok(IncidentReport { bundle, bundle_bytes, bundle_name, title, note, key_events, map })
+    Ok(IncidentReport { bundle, bundle_bytes, bundle_name, title, note, focus, key_events, map })
 }
 
 /// Responds with the ZIP archive of `report`, and the counts and warnings of its bundle.
@@ -80,19 +84,21 @@ pub fn respond_with_report(report: &IncidentReport<'_>) -> Result<Response, Http
     Ok(([(CONTENT_TYPE, "application/zip")], headers, archive).into_response())
 }
 
-/// Exports `selection`, runs the offline verifier on the bytes, and passes both to `finish`.
+/// Audits `action` with `details`, exports `selection`, runs the offline verifier on the bytes, and passes both to `finish`.
 async fn export_and_verify<T: Send + 'static>(
     state: &AppState,
     principal: Principal,
-    action: &str,
+    (action, details): (&str, &(impl serde::Serialize + Sync)),
     selection: Selection,
     finish: impl FnOnce(&[u8], Result<VerifiedBundle, VerifyError>) -> T + Send + 'static,
 ) -> Result<T, HttpError> {
     let node = &state.node;
     let slot = state.verification_slots.clone().acquire_owned().await.map_err(HttpError::internal)?;
-    let (queries, scope) = (principal.open_queries(state), principal.get_scope());
+    let (queries, scope) = (principal.admit_query(state, &selection.site).await?, principal.get_scope());
+    state.record_audit(&principal, action, Some(&selection.site), details).await?;
     let issuer = queries.create_part_issuer(&principal.name, Default::default());
     let (result, log) = queries.run_export(selection, None, &node.transparency).await?;
+    drop(queries);
     crate::query::audit_other_sites(state, &principal, action, result.get_answer()).await?;
     let append = |mut file: SpillVec<u8>, chunk: Bytes| std::future::ready(file.write_all(&chunk).map(|()| file));
     let file = result.into_bundle(&issuer, log).try_fold(SpillVec::new(), append).await;
@@ -117,12 +123,11 @@ async fn verify_selection(
 ) -> Result<Json<Verification>, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let window = selection.window();
-    state.record_audit(&principal, "verify", Some(&selection.site), &request).await?;
     let describe = |_: &[u8], outcome: Result<VerifiedBundle, VerifyError>| match outcome {
         Ok(bundle) => describe_verification(&bundle),
         Err(error) => Verification { error: Some(error.to_string()), ..Verification::default() },
     };
-    let response = export_and_verify(&state, principal, "verify", selection, describe).await.map(Json)?;
+    let response = export_and_verify(&state, principal, ("verify", &request), selection, describe).await.map(Json)?;
     check_window(&state, &request.selection, window)?;
     Ok(response)
 }
@@ -140,7 +145,6 @@ async fn export_report(
     let selection = cbb_evidence::Selection { include_all_context: true, ..selection };
     validate_contents(&request.contents)?;
     let details = json!({"selection": request.selection, "report": true});
-    state.record_audit(&principal, "export", Some(&selection.site), &details).await?;
     let registry = state.node.control.get_state();
     let site_map = registry.sites.get_by_name(&selection.site).and_then(|site| site.get_map(selection.from));
     let geojson = site_map.map(|map| map.geojson.clone());
@@ -154,7 +158,7 @@ async fn export_report(
         let map = geojson.map(|text| serde_json::from_str(&text)).transpose().map_err(HttpError::internal)?;
         respond_with_report(&convert_report(&request.contents, &bundle, "incident.cbb", bytes, map.as_ref())?)
     };
-    let response = export_and_verify(&state, principal, "export", selection, respond).await??;
+    let response = export_and_verify(&state, principal, ("export", &details), selection, respond).await??;
     check_window(&state, &request.selection, window)?;
     Ok(response)
 }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use cbb_api::access::{Permission, RobotPlacement};
-use cbb_api::robots::{LocateRobot, RetireRobot, RevokeRobot, RobotInfo, RobotKeyInfo, RobotList};
+use cbb_api::robots::{ChangeService, LocateRobot, RetireRobot, RevokeRobot, RobotInfo, RobotKeyInfo, RobotList};
 use cbb_api::window::format_time;
-use cbb_control_state::{Command, ControlState, FixedLocation, Robot};
+use cbb_control_state::{Command, ControlState, FixedLocation, Robot, ServiceChange};
 use cbb_format::Pose;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
@@ -26,6 +26,8 @@ pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
         .routes(routes!(locate_robot))
         .routes(routes!(revoke_robot))
         .routes(routes!(retire_robot))
+        .routes(routes!(suspend_robot))
+        .routes(routes!(resume_robot))
 }
 
 fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
@@ -39,15 +41,19 @@ fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
         revoked_at: key.revocation.as_ref().map(|revocation| format_time(revocation.time)),
     });
     let replica_ids = state.shards.get(robot.shard).into_iter().flat_map(|shard| shard.replicas);
+    let suspension = state.get_suspension(robot.id).filter(|_| robot.retired_at.is_none());
     RobotInfo {
         name: robot.name.clone(),
         site: get_site_name(state, robot.get_site()).to_owned(),
         state: match (robot.retired_at, is_revoked) {
             (Some(_), _) => "retired",
             (None, true) => "revoked",
+            (None, false) if suspension.is_some() => "suspended",
             (None, false) => "active",
         }
         .to_owned(),
+        suspended_by: suspension.map(|change| change.changed_by.clone()),
+        suspended_at: suspension.map(|change| format_time(change.since)),
         shard: robot.shard.0,
         replicas: replica_ids.filter_map(|id| Some(state.nodes.get(id)?.name.clone())).collect(),
         enrolled_at: format_time(robot.enrolled_at),
@@ -102,8 +108,8 @@ async fn change_robot(
         Command::MoveRobot { site, .. } => Some(get_site_name(&registry, Some(*site))),
         _ => None,
     };
-    let acts = repeat_at_sites([site].into_iter().chain(new_site), details)?;
-    state.propose_audited_acts(principal, action, acts, command).await?;
+    let actions = repeat_at_sites([site].into_iter().chain(new_site), details)?;
+    state.propose_audited_actions(principal, action, actions, command).await?;
     let registry = state.node.control.get_state();
     Ok(Json(describe_robot(&registry, find_robot(&registry, name)?)))
 }
@@ -160,6 +166,40 @@ async fn retire_robot(
 ) -> Result<Json<RobotInfo>, HttpError> {
     change_robot(&state, &principal, ("robot.retire", &request.name, &request), |_, robot, time| {
         Ok(Command::RetireRobot { robot: robot.id, time })
+    })
+    .await
+}
+
+/// Takes a robot out of service from now on, until it is resumed or starts again.
+#[utoipa::path(post, path = "/v1/robots/suspend", tag = "registry", request_body = ChangeService, responses((status = 200, body = RobotInfo)))]
+async fn suspend_robot(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ChangeService>,
+) -> Result<Json<RobotInfo>, HttpError> {
+    change_service(&state, &principal, &request, true).await
+}
+
+/// Puts a suspended robot back in service from now on.
+#[utoipa::path(post, path = "/v1/robots/resume", tag = "registry", request_body = ChangeService, responses((status = 200, body = RobotInfo)))]
+async fn resume_robot(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ChangeService>,
+) -> Result<Json<RobotInfo>, HttpError> {
+    change_service(&state, &principal, &request, false).await
+}
+
+async fn change_service(
+    state: &AppState,
+    principal: &Principal,
+    request: &ChangeService,
+    is_suspended: bool,
+) -> Result<Json<RobotInfo>, HttpError> {
+    let action = if is_suspended { "robot.suspend" } else { "robot.resume" };
+    change_robot(state, principal, (action, &request.name, request), |_, robot, since| {
+        let change = ServiceChange { since, is_suspended, changed_by: principal.name.clone() };
+        Ok(Command::ChangeService { robot: robot.id, change })
     })
     .await
 }

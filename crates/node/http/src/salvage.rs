@@ -81,7 +81,9 @@ async fn salvage_segments(
         }
     };
     let mut released = BTreeMap::<ChainId, SequenceSet>::new();
-    for segment in segments.iter().filter(|_| include_expired).filter_map(|it| Segment::parse(it.clone()).ok()) {
+    for segment in
+        segments.iter().filter(|_| include_expired).filter_map(|segment| Segment::parse(segment.clone()).ok())
+    {
         released.entry(segment.chain).or_default().insert(segment.sequences);
     }
     let mut segments = segments.into_iter().zip(matches);
@@ -97,7 +99,8 @@ async fn salvage_segments(
         }
     }
     released.retain(|chain, _| {
-        robot.chains.iter().any(|it| it.id == *chain) && !registry.expiry_set.get_chain(chain).get_ranges().is_empty()
+        robot.chains.iter().any(|other_chain| other_chain.id == *chain)
+            && !registry.expiry_set.get_chain(chain).get_ranges().is_empty()
     });
     if !released.is_empty() {
         release_ranges(&state, released).await?;

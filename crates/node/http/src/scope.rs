@@ -6,7 +6,7 @@
 use cbb_evidence::SiteScope;
 use cbb_query::ScopedEngine;
 
-use crate::{AppState, Principal};
+use crate::{AppState, HttpError, Principal};
 
 impl Principal {
     /// Returns the sites that the caller may read.
@@ -17,5 +17,10 @@ impl Principal {
     /// Returns the node's query engine, restricted to the caller's sites.
     pub(crate) fn open_queries(&self, state: &AppState) -> ScopedEngine {
         state.node.queries.with_scope(self.get_scope()).with_user(&self.name)
+    }
+
+    /// Like [`Self::open_queries`], with the slots of one query of `site`. Call it before the query's audit entry is written.
+    pub(crate) async fn admit_query(&self, state: &AppState, site: &str) -> Result<ScopedEngine, HttpError> {
+        Ok(self.open_queries(state).admit_query(site).await?)
     }
 }

@@ -1,4 +1,4 @@
-//! Searches and counts, in one site or in all that the caller may read.
+//! Searches, counts and scans, in one site or in all that the caller may read.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
 use cbb_api::query::{DEFAULT_SEARCH_LIMIT, SearchRequest, SearchResponse, SelectionRequest};
+use cbb_api::scan::ScanRequest;
 use cbb_evidence::Selection;
 use cbb_query::{EventList, QueryError, QueryResult, Search, SearchOutput};
 use futures::future::{BoxFuture, try_join_all};
@@ -23,14 +24,14 @@ use crate::query::{convert_selection, resolve_selection};
 use crate::{AppState, HttpError, Json, Principal};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(search_events))
+    OpenApiRouter::new().routes(routes!(search_events)).routes(routes!(scan_events))
 }
 
 /// Returns the search that `request` asks for within `selections`, which has one element per site.
 pub fn convert_search(request: &SearchRequest, selections: Vec<Selection>) -> Result<Search, QueryError> {
     let output = match &request.count_by {
-        Some(_) if request.limit.is_some() || request.newest_first => {
-            return Err(QueryError::InvalidInput("limit and newest_first do not apply to counts".into()));
+        Some(_) if request.limit.is_some() || request.newest_first || !request.select.is_empty() => {
+            return Err(QueryError::InvalidInput("limit, newest_first and select do not apply to counts".into()));
         }
         Some(names) if names.iter().enumerate().any(|(index, name)| names[..index].contains(name)) => {
             return Err(QueryError::InvalidInput("count_by names a field twice".into()));
@@ -42,6 +43,7 @@ pub fn convert_search(request: &SearchRequest, selections: Vec<Selection>) -> Re
         },
     };
     let mut search = Search::new(selections, request.text.clone(), &request.fields, request.urgent, output)?;
+    search.select_fields(&request.select)?;
     if let Some(seconds) = request.timeout_seconds {
         search.set_timeout(Duration::from_secs(seconds))?;
     }
@@ -87,8 +89,9 @@ async fn search_events(
         let is_current =
             || time_zones.keys().eq(&sites) && list_time_zones(&state, &principal, &request.selection) == time_zones;
         let search = convert_search(&request, selections)?;
+        let queries = principal.open_queries(&state).admit_search(&request.selection.site).await?;
         try_join_all(sites.iter().map(|site| state.record_audit(&principal, "search", Some(site), &request))).await?;
-        let (mut progress, queries) = (search.subscribe_to_progress(), principal.open_queries(&state));
+        let mut progress = search.subscribe_to_progress();
         let mut outcome = async move { queries.search(search).await }.boxed();
         // A refusal before the scan starts keeps its status, so that a client can try another node.
         tokio::select! {
@@ -101,6 +104,35 @@ async fn search_events(
                 let (result, list) = outcome?;
                 return Ok(respond_with_events(result, list));
             },
+        }
+    }
+}
+
+/// Returns every event of a time range that meets the conditions, in no order.
+///
+/// The body is an Arrow IPC stream, and then the coverage as one line of JSON. A body without that line has failed.
+#[utoipa::path(post, path = "/v1/scan", tag = "investigation", request_body = ScanRequest, responses((status = 200, content_type = "application/vnd.apache.arrow.stream")))]
+async fn scan_events(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ScanRequest>,
+) -> Result<Response, HttpError> {
+    loop {
+        let selections = list_selections(&state, &principal, &request.selection).await?;
+        let time_zones = list_time_zones(&state, &principal, &request.selection);
+        let sites = Vec::from_iter(selections.iter().map(|selection| selection.site.clone()));
+        let output = SearchOutput::Counts(Vec::new());
+        let mut search = Search::new(selections, request.text.clone(), &request.fields, request.urgent, output)?;
+        search.select_fields(&request.select)?;
+        let queries = principal.open_queries(&state);
+        let slot = queries.admit_scan()?;
+        try_join_all(sites.iter().map(|site| state.record_audit(&principal, "scan", Some(site), &request))).await?;
+        let body = queries.scan(slot, search, request.payload.unwrap_or(request.select.is_empty())).await;
+        // The scan has brought this node's registry up to date.
+        if time_zones.keys().eq(&sites) && list_time_zones(&state, &principal, &request.selection) == time_zones {
+            return Ok(
+                ([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], Body::from_stream(body?)).into_response()
+            );
         }
     }
 }

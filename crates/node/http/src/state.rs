@@ -11,10 +11,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cbb_api::degradation::Degradation;
 use cbb_api::gaps::{UNARCHIVED_HEADER, UnarchivedChange};
-use cbb_control_state::{AccessCommand, Command, ControlState, Outcome};
+use cbb_control_state::{AccessCommand, CaseCommand, Command, ControlState, Outcome, TriggerCommand};
 use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_server::Node;
-use cbb_server::audit::Act;
+use cbb_server::audit::AuditedAction;
 use cbb_server::operations::lineage::record_changes;
 use cbb_warning::Warning;
 use governor::{DefaultKeyedRateLimiter, Quota};
@@ -23,7 +23,7 @@ use serde_json::Value;
 use tokio::sync::Semaphore;
 
 use crate::oidc::OidcVerifier;
-use crate::request_metrics::RequestMetrics;
+use crate::request_counters::RequestMetrics;
 use crate::{HttpError, Principal};
 
 /// How long a read waits for the leader before it uses the cached state.
@@ -57,6 +57,8 @@ fn classify_change(command: &Command) -> Option<UnarchivedChange> {
     match command {
         Command::Atomic(commands) => commands.iter().filter_map(classify_change).max(),
         Command::Hold(_)
+        | Command::Case(CaseCommand::Open(_))
+        | Command::Trigger(TriggerCommand::Create(_))
         | Command::Retention(_)
         | Command::RevokeRobotKey { .. }
         | Command::Access(AccessCommand::RevokeToken { .. }) => Some(UnarchivedChange::Protection),
@@ -105,15 +107,28 @@ impl AppState {
     }
 
     /// Returns the confirmed control state or, without a Raft majority, the cached one. That marks a `GET` as degraded.
+    /// The heads of its logs can be old.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
         self.get_recent_state_with_warning().await.0
     }
 
+    /// Like [`Self::get_recent_state`], with the latest heads of the logs.
+    pub(crate) async fn get_recent_log_state(&self) -> Arc<ControlState> {
+        self.get_state_with_warning(self.confirm_version().await).0
+    }
+
     /// Like [`Self::get_recent_state`], and also returns a warning if the state is the cached one.
     pub(crate) async fn get_recent_state_with_warning(&self) -> (Arc<ControlState>, Option<Warning>) {
-        let confirmation =
-            tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version_across_election()).await;
-        let (state, is_confirmed) = (self.node.control.get_state(), matches!(confirmation, Ok(Ok(_))));
+        self.get_state_with_warning(self.node.control.confirm_for_answers(self.confirm_version()).await)
+    }
+
+    async fn confirm_version(&self) -> bool {
+        let confirmation = self.node.control.confirm_version_across_election();
+        matches!(tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await, Ok(Ok(_)))
+    }
+
+    fn get_state_with_warning(&self, is_confirmed: bool) -> (Arc<ControlState>, Option<Warning>) {
+        let state = self.node.control.get_state();
         if !is_confirmed {
             let _ = UNCONFIRMED_VERSION.try_with(|version| version.set(Some(state.version)));
         }
@@ -143,14 +158,14 @@ impl AppState {
         {
             return Err(HttpError::new(cbb_api::ErrorCode::Unauthenticated, revocation));
         }
-        let act = Act {
+        let act = AuditedAction {
             user: principal.name.clone(),
             role: principal.role.as_str().to_owned(),
             action: action.to_owned(),
             site: site.map(str::to_owned),
             details: serde_json::to_value(details).map_err(HttpError::internal)?,
         };
-        self.node.audit.record_act(act).await.map_err(HttpError::unavailable)
+        self.node.audit.record_action(act).await.map_err(HttpError::unavailable)
     }
 
     /// Audits that `principal` was refused on `route`, which is a method and a path.
@@ -167,28 +182,28 @@ impl AppState {
         details: &(impl Serialize + Sync),
         command: Command,
     ) -> Result<Outcome, HttpError> {
-        self.propose_audited_acts(principal, action, repeat_at_sites(site, details)?, command).await
+        self.propose_audited_actions(principal, action, repeat_at_sites(site, details)?, command).await
     }
 
     /// Like [`Self::record_audit`], for an act that can concern several sites.
-    pub(crate) async fn record_acts(
+    pub(crate) async fn record_actions(
         &self,
         principal: &Principal,
         action: &str,
-        acts: SiteActs,
+        actions: SiteActions,
     ) -> Result<(), HttpError> {
-        for (site, details) in acts {
+        for (site, details) in actions {
             self.record_audit(principal, action, site.as_deref(), &details).await?;
         }
         Ok(())
     }
 
     /// Like [`Self::propose_audited`], for a command that can concern several sites.
-    pub(crate) async fn propose_audited_acts(
+    pub(crate) async fn propose_audited_actions(
         &self,
         principal: &Principal,
         action: &str,
-        acts: SiteActs,
+        actions: SiteActions,
         command: Command,
     ) -> Result<Outcome, HttpError> {
         self.node
@@ -201,7 +216,7 @@ impl AppState {
             return Err(HttpError::new(cbb_api::ErrorCode::Conflict, gap.describe()));
         }
         state.apply(command.clone())?;
-        self.record_acts(principal, action, acts).await?;
+        self.record_actions(principal, action, actions).await?;
         let (revocations, change) = (command.list_revocations(), classify_change(&command));
         for head_command in self.node.queries.list_revocation_head_commands(&revocations).await {
             self.node.control.propose(head_command).await?;
@@ -229,13 +244,13 @@ impl AppState {
 }
 
 /// The audit entries of one act: the details for each site's auditor. `None` is the whole cluster.
-pub(crate) type SiteActs = BTreeMap<Option<String>, Value>;
+pub(crate) type SiteActions = BTreeMap<Option<String>, Value>;
 
 /// Returns an entry with `details` for each of `sites` or, if there are none, for the cluster.
 pub(crate) fn repeat_at_sites(
     sites: impl IntoIterator<Item: ToString>,
     details: &impl Serialize,
-) -> Result<SiteActs, HttpError> {
+) -> Result<SiteActions, HttpError> {
     let sites = sites.into_iter().map(|site| site.to_string()).collect();
     let details = serde_json::to_value(details).map_err(HttpError::internal)?;
     Ok(split_by_site([(sites, ())], |_| details.clone()))
@@ -245,7 +260,7 @@ pub(crate) fn repeat_at_sites(
 pub(crate) fn split_by_site<T: Clone>(
     items: impl IntoIterator<Item = (BTreeSet<String>, T)>,
     describe: impl Fn(Vec<T>) -> Value,
-) -> SiteActs {
+) -> SiteActions {
     let mut groups = BTreeMap::<_, Vec<T>>::new();
     for (sites, item) in items {
         let cluster = sites.is_empty().then_some(None);

@@ -30,7 +30,7 @@ async fn get_cluster_status(
     principal: Principal,
 ) -> Result<Json<ClusterStatus>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
-    state.get_recent_state().await;
+    state.get_recent_log_state().await;
     Ok(Json(collect_cluster_status(&state.node, &principal.get_scope()).await))
 }
 

@@ -48,7 +48,8 @@ async fn stream_events(
     let last_event_id = headers.get("last-event-id").filter(|value| !value.is_empty());
     request.cursor = last_event_id.map(|value| String::from_utf8_lossy(value.as_bytes()).into()).or(request.cursor);
     let StreamRequest { site, robots, types, fields, urgent, .. } = request.clone();
-    let filter = StreamFilter::new(site, robots, types, &fields, urgent)?;
+    let mut filter = StreamFilter::new(site, robots, types, &fields, urgent)?;
+    filter.select_fields(&request.select)?;
 
     let queries = principal.open_queries(&state);
     let slot = queries.acquire_stream_slot()?;

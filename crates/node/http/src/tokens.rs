@@ -76,17 +76,22 @@ fn authorize_token(principal: &Principal, token: &AccessToken) -> Result<(), Htt
     }
 }
 
+fn check_lifetime(lifetime_seconds: u64) -> Result<(), HttpError> {
+    if !(1..=MAX_TOKEN_LIFETIME_SECONDS).contains(&lifetime_seconds) {
+        return Err(HttpError::invalid_input(format!(
+            "lifetime_seconds is {lifetime_seconds}; expected 1 to {MAX_TOKEN_LIFETIME_SECONDS} (366 days)"
+        )));
+    }
+    Ok(())
+}
+
 async fn create_tokens(
     state: &AppState,
     principal: &Principal,
     grants: Vec<(&str, Grant)>,
     lifetime_seconds: u64,
 ) -> Result<Json<CreatedTokens>, HttpError> {
-    if !(1..=MAX_TOKEN_LIFETIME_SECONDS).contains(&lifetime_seconds) {
-        return Err(HttpError::invalid_input(format!(
-            "lifetime_seconds is {lifetime_seconds}; expected 1 to {MAX_TOKEN_LIFETIME_SECONDS} (366 days)"
-        )));
-    }
+    check_lifetime(lifetime_seconds)?;
     // `TokenSecret::generate` reads the same clock, so the confirmation comes first and its error last.
     let time = state.get_confirmed_time().await;
     let generate =
@@ -96,9 +101,9 @@ async fn create_tokens(
     let time = time?;
     for tokens in tokens.chunks(TOKENS_PER_COMMAND) {
         let descriptions = tokens.iter().map(|token| (get_token_sites(token), describe_token(token, time)));
-        let acts = split_by_site(descriptions, |tokens| json!({ "tokens": tokens }));
+        let actions = split_by_site(descriptions, |tokens| json!({ "tokens": tokens }));
         let command = Command::Access(AccessCommand::CreateTokens { tokens: tokens.to_vec(), time });
-        state.propose_audited_acts(principal, "token.create", acts, command).await?;
+        state.propose_audited_actions(principal, "token.create", actions, command).await?;
     }
     let registry = state.node.control.get_state();
     let created = secrets.iter().zip(&tokens).map(|(secret, token)| CreatedToken {
@@ -164,6 +169,10 @@ async fn create_enrollment_tokens(
         check_placement(&registry, &robot.name, &robot.site, request.replace)?;
         grants.push((&*robot.name, Grant::EnrollRobot { site: robot.site.clone(), replace: request.replace }));
     }
+    if request.dry_run {
+        check_lifetime(request.lifetime_seconds)?;
+        return Ok(Json(CreatedTokens { tokens: Vec::new(), endpoints: list_endpoints(&registry) }));
+    }
     create_tokens(&state, &principal, grants, request.lifetime_seconds).await
 }
 
@@ -198,8 +207,8 @@ async fn revoke_token(
     let time = state.node.get_wall_time();
     let revoked = describe_token(&AccessToken { revoked_at: Some(time), ..AccessToken::clone(token) }, time);
     let command = Command::Access(AccessCommand::RevokeToken { digest: token.digest, time });
-    let acts = repeat_at_sites(&revoked.sites, &revoked)?;
-    state.propose_audited_acts(&principal, "token.revoke", acts, command).await?;
+    let actions = repeat_at_sites(&revoked.sites, &revoked)?;
+    state.propose_audited_actions(&principal, "token.revoke", actions, command).await?;
     if !state.node.revocations.wait_for_majority(Credential::Token(token.digest)).await {
         return Err(HttpError::unavailable("the revocation is committed, but most voters have not applied it yet"));
     }

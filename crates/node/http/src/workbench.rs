@@ -47,9 +47,10 @@ async fn run_audited_query(
 ) -> Result<QueryResult, HttpError> {
     let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
     let window = selection.window();
+    let queries = principal.admit_query(state, &selection.site).await?;
     let audit = state.record_audit(principal, action, Some(&request.selection.site), request);
     let ((), result) =
-        tokio::try_join!(audit, async { Ok(principal.open_queries(state).run_query(selection).await?) })?;
+        tokio::try_join!(audit, async { Ok(queries.without_deferred_payloads().run_query(selection).await?) })?;
     check_window(state, &request.selection, window)?;
     Ok(result)
 }

@@ -23,7 +23,7 @@ pub enum QueryError {
     /// This node cannot answer now. Retry, also on another node.
     #[error("{0}")]
     Unavailable(String),
-    /// This node has no capacity for the query now. Retry on another node, or after a delay.
+    /// The node or the site has no capacity for the query now. Retry after a delay, on any node.
     #[error("{0}")]
     Overloaded(String),
     /// A replica set changed or a replica failed during the query. The engine retries it.

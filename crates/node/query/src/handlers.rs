@@ -1,7 +1,6 @@
-//! Admits the reads of other nodes, checks their shard maps, and passes them to the replica's side of queries.
+//! Schedules the reads of other nodes, checks their shard maps, and passes them to the replica's side of queries.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_consensus::Control;
@@ -12,45 +11,64 @@ use cbb_replica::Replica;
 use cbb_stitch::Verdicts;
 use cbb_storage::Store;
 
-use crate::count_service::CountMatches;
+use crate::evaluation::deferred_payloads::ListPayloads;
 use crate::event_stream::ScanLeaves;
-use crate::expired_copies::CountCopies;
-use crate::irregularities::FindIrregularities;
-use crate::messages::{
-    ContainsEntries, FindNames, IndexLookup, ListExtents, QuorumRead, ReadRecords, ShardRequest, ShardResponse,
-};
-use crate::path_search::ReadEdges;
-use crate::revocation::CountPrecedingEntries;
-use crate::revocation_heads::ListHeads;
-use crate::scan::Scan;
-use crate::seal_proofs::ReadSeals;
-use crate::section_service::EncodeSection;
-use crate::service::{Service, ServiceError};
-use crate::stream_service::PlanStream;
-use crate::targets::CheckTargets;
-
-/// How long a read waits for its turn if it can be refused, or for the control state that its sender has.
-pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::explain::path_search::ReadEdges;
+use crate::export::seal_proofs::ReadSeals;
+use crate::lookup::messages::{ContainsEntries, FindNames, IndexLookup, ListExtents, ReadRecords};
+use crate::operations::revocation_heads::ListHeads;
+use crate::reading::expired_copies::CountCopies;
+use crate::reading::revocation::CountPrecedingEntries;
+use crate::reading::targets::CheckTargets;
+use crate::replica::section_service::EncodeSection;
+use crate::replica::service::Service;
+use crate::replica::stream_service::PlanStream;
+use crate::rpc::cluster::Cluster;
+use crate::rpc::service_error::ServiceError;
+use crate::rpc::shard_request::{CATCH_UP_TIMEOUT, QuorumRead, ShardRequest, ShardResponse};
+use crate::scan::{FindIrregularities, ListScanRanges, register_scan_handler};
+use crate::{QueryEngine, QueryOptions};
 
 /// The flow of the reads that only running queries make. Those have had their user's turn at their coordinator.
 const UNKNOWN_USER: u64 = 0;
 
-/// Registers the handlers with `mesh`.
-pub(crate) fn register_handlers(
+impl QueryEngine {
+    /// Creates the engine and registers its handlers with `mesh`.
+    pub fn start(
+        platform: Platform,
+        mesh: Mesh,
+        control: Control,
+        store: Store,
+        replica: Replica,
+        deferred_work: (Verdicts, cbb_transparency::Transparency),
+        options: QueryOptions,
+    ) -> Self {
+        let service =
+            register_handlers(platform.clone(), &mesh, control.clone(), store, replica.clone(), deferred_work);
+        let engine = Self::new(Cluster { platform, mesh, control, slow_nodes: Default::default() }, replica, options);
+        register_scan_handler(&engine, service);
+        engine
+    }
+}
+
+/// Registers the handlers with `mesh`, and returns the service behind them.
+fn register_handlers(
     platform: Platform,
     mesh: &Mesh,
     control: Control,
     store: Store,
     replica: Replica,
-    verdicts: Verdicts,
-) {
+    (verdicts, log): (Verdicts, cbb_transparency::Transparency),
+) -> Arc<Service> {
     let service = Arc::new(Service {
         platform,
         store,
         node: mesh.get_node_id(),
         control,
         verdicts,
+        log,
         source_lists: Arc::default(),
+        schemas: Default::default(),
     });
     let handlers = Arc::new(Handlers { service, replica });
     handlers.register_quorum_read(mesh, |service, read: IndexLookup| async move { service.look_up_index(read).await });
@@ -60,10 +78,15 @@ pub(crate) fn register_handlers(
         Ok(service.find_irregularities(read).await)
     });
     handlers.register_quorum_read(mesh, |service, read: ListHeads| async move { Ok(read.list_heads(&service.store)) });
+    handlers.register_quorum_read(mesh, |service, read: ListPayloads| async move {
+        Ok(read.list_sequences(&service.store))
+    });
     handlers.register_quorum_read(mesh, |service, read: CountPrecedingEntries| async move {
         Ok(read.count_entries(&service.store).await?)
     });
-    handlers.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
+    handlers.register_quorum_read(mesh, |service, read: ListScanRanges| async move {
+        Ok(service.list_scan_ranges(read).await)
+    });
     handlers.register_quorum_read(mesh, |service, read: ScanLeaves| async move { service.scan_leaves(read).await });
     handlers.register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
     handlers.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
@@ -71,13 +94,16 @@ pub(crate) fn register_handlers(
         mesh,
         |service, read: CountCopies| async move { Ok(read.count_in_store(&service.store).await?) },
     );
-    handlers.register_read(mesh, |service, read: CountMatches| async move { service.count_matches(read).await });
     handlers.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
     handlers.register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
     handlers.register_read(mesh, |service, ListExtents(read)| async move {
         Ok(service.store.list_archived_ranges(&read.stream, read.sequences).await?)
     });
-    handlers.register_read(mesh, |service, read: PlanStream| async move { service.plan_stream(read).await });
+    handlers.register_transfer(
+        mesh,
+        |_| UNKNOWN_USER,
+        |service, read: PlanStream| async move { service.plan_stream(read).await },
+    );
     handlers.register_transfer(
         mesh,
         |_| UNKNOWN_USER,
@@ -88,6 +114,7 @@ pub(crate) fn register_handlers(
         |read: &EncodeSection| read.user,
         |service, read| async move { service.encode_section(read).await },
     );
+    handlers.service.clone()
 }
 
 struct Handlers {
@@ -110,7 +137,7 @@ impl Handlers {
         mesh.register_with_attachment(move |_, read: R, _| {
             let handlers = handlers.clone();
             async move {
-                match handlers.admit(get_user(&read), serve(handlers.service.clone(), read)).await {
+                match handlers.run_in_turn(get_user(&read), serve(handlers.service.clone(), read)).await {
                     Ok((response, attachment)) => (Ok(response), vec![attachment]),
                     Err(error) => (Err(error.to_string()), Vec::new()),
                 }
@@ -129,7 +156,7 @@ impl Handlers {
             let handlers = handlers.clone();
             async move {
                 handlers
-                    .admit(UNKNOWN_USER, serve(handlers.service.clone(), read))
+                    .run_in_turn(UNKNOWN_USER, serve(handlers.service.clone(), read))
                     .await
                     .map_err(|error| error.to_string())
             }
@@ -146,23 +173,22 @@ impl Handlers {
             async move {
                 let ShardRequest { shard, epoch, state_version, user, read } = request;
                 let catch_up = handlers.service.control.wait_for_version(epoch);
-                if tokio::time::timeout(QUEUE_TIMEOUT, catch_up).await.is_err() {
+                if tokio::time::timeout(CATCH_UP_TIMEOUT, catch_up).await.is_err() {
                     return ShardResponse::Failed(format!("it has not seen epoch {epoch} of shard {shard}"));
                 }
                 // Catching up must precede the read, and the check of the epoch must follow it:
                 // a replica drops a shard's data only after it has seen the next epoch.
                 let was_up_to_date = handlers.replica.is_up_to_date(shard);
                 let robots = read.list_robots();
-                let admission = handlers.service.platform.scheduler.admit_read(user, Some(QUEUE_TIMEOUT));
-                let Some(_permit) = admission.await else { return ShardResponse::Overloaded };
-                let result = serve(handlers.service.clone(), read).await;
+                let result = handlers.run_in_turn(user, serve(handlers.service.clone(), read)).await;
                 if let Some(state_version) = handlers.find_newer_version(shard, epoch, state_version, &robots) {
                     return ShardResponse::NewerEpoch { state_version };
                 }
                 let is_up_to_date = was_up_to_date && handlers.replica.is_up_to_date(shard);
                 let intact_duration = handlers.replica.get_intact_duration(shard);
+                let is_slow = handlers.service.platform.scheduler.is_slow();
                 match result {
-                    Ok(reply) => ShardResponse::Answered { is_up_to_date, intact_duration, reply },
+                    Ok(reply) => ShardResponse::Answered { is_up_to_date, intact_duration, is_slow, reply },
                     Err(ServiceError::TooLarge { entry_count }) => ShardResponse::TooLarge { entry_count },
                     Err(error) => ShardResponse::Failed(error.to_string()),
                 }
@@ -186,9 +212,9 @@ impl Handlers {
         (!is_member || !robots.iter().all(is_in_shard) || has_new_import).then_some(state.version)
     }
 
-    /// Runs a read that continues a query. It is never refused, which would waste the query's earlier reads.
-    async fn admit<T>(&self, user: u64, read: impl Future<Output = T>) -> T {
-        let _permit = self.service.platform.scheduler.admit_read(user, None).await;
+    /// Runs `read` in the turn of `user`. Its query has been admitted, so it is never refused.
+    async fn run_in_turn<T>(&self, user: u64, read: impl Future<Output = T>) -> T {
+        let _permit = self.service.platform.scheduler.admit_read(user).await;
         read.await
     }
 }

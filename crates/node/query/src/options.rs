@@ -15,9 +15,9 @@ pub struct QueryOptions {
     pub memory_bytes: u64,
     /// The size of all spill files together.
     pub spill_bytes: u64,
-    /// The most queries that gather evidence at once.
+    /// The most queries that gather evidence at once on this node. An idle site starts with as many slots.
     pub max_running_queries: usize,
-    /// The most queries that wait, run or send their response.
+    /// New queries are refused while this many queries and parts wait, run or send their response.
     pub max_open_queries: usize,
 }
 

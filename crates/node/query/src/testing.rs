@@ -1,6 +1,6 @@
 //! Support for this crate's unit tests.
 
-use cbb_format::StoredRecord;
+use cbb_format::{SequenceRange, SequenceSet, StoredRecord};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::create_memory_platform;
 use cbb_storage::{Priority, Store, StoreConfig};
@@ -14,4 +14,9 @@ pub(crate) async fn open_store_with(records: Vec<StoredRecord>) -> Store {
         store.insert(vec![record], Priority::Live).await.unwrap();
     }
     store
+}
+
+/// Returns the set of the inclusive `ranges`.
+pub(crate) fn collect_sequences(ranges: &[(u64, u64)]) -> SequenceSet {
+    ranges.iter().map(|&(first, last)| SequenceRange::new(first, last)).collect()
 }

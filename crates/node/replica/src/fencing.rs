@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{ControlState, QUORUM_SIZE, Shard};
+use cbb_control_state::{QUORUM_SIZE, Shard};
 use cbb_format::{NodeId, RobotId, StoredRecord};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{InsertOutcome, Priority, StoreError};
@@ -16,11 +16,11 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::context::Context;
-use crate::ingest::list_rotating_robots;
+use crate::findings::Reporter;
+use crate::local_node::LocalNode;
+use crate::recovery_state::RecoveryState;
+use crate::unchecked_robots::{UncheckedRobots, list_rotating_robots};
 
-/// How long a request waits for this node's control state to reach the caller's version.
-const VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 const FENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Asks a node to reach `version`, and voids what earlier incarnations of the caller confirmed.
@@ -37,16 +37,6 @@ impl Rpc for Fence {
     type Response = u64;
 }
 
-#[derive(Default)]
-pub(crate) struct Fencing {
-    /// Robots whose data is being removed. Writers hold the lock from their epoch check until they
-    /// have submitted to the store, so taking it exclusively waits for every write of an old epoch.
-    removed_robots: RwLock<BTreeSet<RobotId>>,
-    removal_ended: Notify,
-    peer_versions: Mutex<BTreeMap<NodeId, u64>>,
-    peer_incarnations: Mutex<BTreeMap<NodeId, u64>>,
-}
-
 /// What one replica did with one record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Placement {
@@ -59,14 +49,46 @@ pub(crate) enum Placement {
     NeedsArchive,
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, caller, request: Fence| async move {
-        context.fencing.peer_incarnations.lock().insert(caller, request.incarnation);
-        context.wait_for_version(request.version).await.version
+/// The only writer of the local store. It checks the epoch of each write.
+pub(crate) struct Fencing {
+    node: Arc<LocalNode>,
+    recovery: Arc<RecoveryState>,
+    reporter: Arc<Reporter>,
+    unchecked_robots: Arc<UncheckedRobots>,
+    /// Robots whose data is being removed. Writers hold the lock from their epoch check until they
+    /// have submitted to the store, so taking it exclusively waits for every write of an old epoch.
+    removed_robots: RwLock<BTreeSet<RobotId>>,
+    removal_ended: Notify,
+    peer_versions: Mutex<BTreeMap<NodeId, u64>>,
+    peer_incarnations: Mutex<BTreeMap<NodeId, u64>>,
+}
+
+pub(crate) fn start(fencing: &Arc<Fencing>) {
+    fencing.node.register(fencing, |fencing, caller, request: Fence| async move {
+        fencing.peer_incarnations.lock().insert(caller, request.incarnation);
+        fencing.node.wait_for_version(request.version).await.version
     });
 }
 
 impl Fencing {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        recovery: &Arc<RecoveryState>,
+        reporter: &Arc<Reporter>,
+        unchecked_robots: &Arc<UncheckedRobots>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            recovery: recovery.clone(),
+            reporter: reporter.clone(),
+            unchecked_robots: unchecked_robots.clone(),
+            removed_robots: Default::default(),
+            removal_ended: Notify::new(),
+            peer_versions: Default::default(),
+            peer_incarnations: Default::default(),
+        })
+    }
+
     /// Returns the incarnation that `peer` last announced.
     pub fn get_incarnation(&self, peer: NodeId) -> Option<u64> {
         self.peer_incarnations.lock().get(&peer).copied()
@@ -87,22 +109,12 @@ impl Fencing {
             removal_ended.await;
         }
     }
-}
-
-impl Context {
-    /// Returns the control state once it has reached `version`, or an earlier one after a timeout.
-    pub async fn wait_for_version(&self, version: u64) -> Arc<ControlState> {
-        if self.control.get_state().version < version {
-            let _ = tokio::time::timeout(VERSION_TIMEOUT, self.control.wait_for_version(version)).await;
-        }
-        self.control.get_state()
-    }
 
     /// Announces this incarnation to `peer`, and returns the version at which it is fenced.
     pub async fn fence_peer(&self, peer: NodeId, version: u64) -> Option<u64> {
-        let request = Fence { version, incarnation: self.incarnation };
-        let peer_version = self.mesh.call(peer, &request, FENCE_TIMEOUT).await.ok()?;
-        self.fencing.peer_versions.lock().insert(peer, peer_version);
+        let request = Fence { version, incarnation: self.node.incarnation };
+        let peer_version = self.node.mesh.call(peer, &request, FENCE_TIMEOUT).await.ok()?;
+        self.peer_versions.lock().insert(peer, peer_version);
         Some(peer_version)
     }
 
@@ -110,17 +122,17 @@ impl Context {
     /// that knows only an old epoch could miss a write of the new one.
     pub fn is_shard_fenced(&self, shard: &Shard) -> bool {
         shard.previous.iter().all(|replicas| {
-            let peer_versions = self.fencing.peer_versions.lock();
+            let peer_versions = self.peer_versions.lock();
             let is_fenced = |node: &&NodeId| {
-                **node == self.node_id
-                    || self.control.is_declared_lost(**node)
+                **node == self.node.id
+                    || self.node.control.is_declared_lost(**node)
                     || peer_versions.get(node) >= Some(&shard.epoch)
             };
             replicas.iter().filter(is_fenced).count() >= QUORUM_SIZE
         })
     }
 
-    /// Tries to make [`Context::is_shard_fenced`] true.
+    /// Tries to make [`Fencing::is_shard_fenced`] true.
     pub async fn fence_shard(&self, shard: &Shard) {
         let mut calls: FuturesUnordered<_> =
             shard.list_nodes().into_iter().map(|peer| self.fence_peer(peer, shard.epoch)).collect();
@@ -129,8 +141,8 @@ impl Context {
 
     /// Waits until every write that was accepted under an earlier control state is durable.
     pub async fn wait_for_accepted_writes(&self) -> Result<(), StoreError> {
-        drop(self.fencing.removed_robots.write());
-        self.store.barrier().await
+        drop(self.removed_robots.write());
+        self.node.store.barrier().await
     }
 
     /// Submits the records that this node may store for a coordinator whose control state has
@@ -141,8 +153,8 @@ impl Context {
         mut records: Vec<StoredRecord>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<Placement>, StoreError>> + Send + use<> {
-        let removed_robots = self.fencing.removed_robots.read();
-        let state = self.control.get_state();
+        let removed_robots = self.removed_robots.read();
+        let state = self.node.control.get_state();
         let mut placements = Vec::with_capacity(records.len());
         records.retain(|record| {
             let robot = record.get_summary().stream.robot;
@@ -150,9 +162,9 @@ impl Context {
             let later_epoch = shard.map(|shard| shard.epoch).filter(|epoch| *epoch > coordinator_version);
             let is_accepted = later_epoch.is_none()
                 && !removed_robots.contains(&robot)
-                && !self.mesh.is_removed()
+                && !self.node.mesh.is_removed()
                 && shard.is_some_and(|shard| {
-                    shard.replicas.contains(&self.node_id) && self.has_recovered_fences(&state, shard)
+                    shard.replicas.contains(&self.node.id) && self.recovery.has_recovered_fences(&state, shard)
                 });
             let refusal = later_epoch.map_or(Placement::Fenced, Placement::Superseded);
             placements.push(if is_accepted { Placement::Durable } else { refusal });
@@ -179,14 +191,14 @@ impl Context {
         records: Vec<StoredRecord>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<Result<InsertOutcome, StoreError>>, StoreError>> + Send + use<> {
-        let (context, rotating_robots) = (self.clone(), list_rotating_robots(&records));
-        let insertion = self.store.insert_separately(records, priority);
+        let (fencing, rotating_robots) = (self.clone(), list_rotating_robots(&records));
+        let insertion = self.node.store.insert_separately(records, priority);
         async move {
             let results = insertion.await?;
             for outcome in results.iter().flatten() {
-                context.report_forks(std::slice::from_ref(outcome)).await;
+                fencing.reporter.report_forks(std::slice::from_ref(outcome)).await;
             }
-            context.ingest.unchecked_robots.add_robots(rotating_robots);
+            fencing.unchecked_robots.add_robots(rotating_robots);
             Ok(results)
         }
     }
@@ -194,15 +206,15 @@ impl Context {
     /// Removes the data of `robot` if `is_removable` holds at a moment when no write is being accepted.
     pub async fn remove_robot(&self, robot: RobotId, is_removable: impl FnOnce() -> bool) -> Result<(), StoreError> {
         {
-            let mut removed_robots = self.fencing.removed_robots.write();
+            let mut removed_robots = self.removed_robots.write();
             if !is_removable() {
                 return Ok(());
             }
             removed_robots.insert(robot);
         }
-        let result = self.store.remove_robot(robot).await;
-        self.fencing.removed_robots.write().remove(&robot);
-        self.fencing.removal_ended.notify_waiters();
+        let result = self.node.store.remove_robot(robot).await;
+        self.removed_robots.write().remove(&robot);
+        self.removal_ended.notify_waiters();
         result
     }
 }

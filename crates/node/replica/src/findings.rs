@@ -9,10 +9,12 @@ use cbb_format::{
     ChainId, DecodedSegment, Finding, FindingId, FindingKind, PublicKey, Segment, SequenceRange, StoredRecord,
     StreamClass, StreamKey,
 };
+use cbb_protocol::robot::Refusal;
 use cbb_storage::{Fork, InsertOutcome};
 use parking_lot::{Mutex, RwLock};
 
-use crate::context::Context;
+use crate::local_node::LocalNode;
+use crate::time::TimeSource;
 
 const MAX_REMEMBERED_FINDINGS: usize = 65_536;
 const MAX_UNCONFIRMED_FINDINGS: usize = 1024;
@@ -28,23 +30,6 @@ fn find_boot(record: &StoredRecord, sequence: u64) -> u32 {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Reporter {
-    /// Spares the outbox the repetitions of a defect that a robot keeps sending.
-    reported: Mutex<BTreeSet<FindingId>>,
-    /// The chains whose fork has been reported.
-    forks: RwLock<BTreeSet<ChainId>>,
-    /// The findings that wait for a leader.
-    unconfirmed: Mutex<BTreeSet<FindingId>>,
-    pub quarantine_lock: tokio::sync::Mutex<()>,
-}
-
-impl Reporter {
-    pub fn is_chain_forked(&self, chain: &ChainId) -> bool {
-        self.forks.read().contains(chain)
-    }
-}
-
 /// Returns the chain id followed by the final seals of both `records`.
 fn encode_seal_evidence(records: [&StoredRecord; 2]) -> Bytes {
     let mut evidence = records[0].get_summary().stream.chain.0.to_vec();
@@ -54,10 +39,37 @@ fn encode_seal_evidence(records: [&StoredRecord; 2]) -> Bytes {
     evidence.into()
 }
 
-impl Context {
+/// Creates findings, and makes each durable once.
+pub(crate) struct Reporter {
+    node: Arc<LocalNode>,
+    time: Arc<TimeSource>,
+    /// Spares the outbox the repetitions of a defect that a robot keeps sending.
+    reported: Mutex<BTreeSet<FindingId>>,
+    /// The chains whose fork has been reported.
+    forks: RwLock<BTreeSet<ChainId>>,
+    /// The findings that wait for a leader.
+    unconfirmed: Mutex<BTreeSet<FindingId>>,
+}
+
+impl Reporter {
+    pub fn new(node: &Arc<LocalNode>, time: &Arc<TimeSource>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            time: time.clone(),
+            reported: Default::default(),
+            forks: Default::default(),
+            unconfirmed: Default::default(),
+        })
+    }
+
+    /// Whether this node has reported a fork of `chain`.
+    pub fn is_chain_forked(&self, chain: &ChainId) -> bool {
+        self.forks.read().contains(chain)
+    }
+
     /// Creates a finding that concerns no robot.
     pub fn create_finding(&self, kind: FindingKind, detail: String) -> Finding {
-        Finding::new(kind, self.node_id, self.get_approximate_time(), detail)
+        Finding::new(kind, self.node.id, self.time.get_approximate_time(), detail)
     }
 
     /// Creates a finding about a chain, without blaming its robot.
@@ -74,14 +86,14 @@ impl Context {
     /// Makes `finding` durable on two nodes. Returns false if that failed.
     pub async fn report_finding(&self, finding: Finding) -> bool {
         let id = finding.get_report_id();
-        if self.reporter.reported.lock().contains(&id) {
+        if self.reported.lock().contains(&id) {
             return true;
         }
-        if let Err(error) = self.control.report_finding(finding).await {
+        if let Err(error) = self.node.control.report_finding(finding).await {
             tracing::warn!(%error, finding = %id, "a finding is not durable on two nodes");
             return false;
         }
-        let mut reported = self.reporter.reported.lock();
+        let mut reported = self.reported.lock();
         if reported.len() >= MAX_REMEMBERED_FINDINGS {
             reported.clear();
         }
@@ -89,22 +101,34 @@ impl Context {
         true
     }
 
+    /// Reports `finding`, or returns the refusal that makes the sender repeat its segment.
+    pub async fn require_finding(&self, finding: Finding) -> Result<(), Refusal> {
+        match self.report_finding(finding).await {
+            true => Ok(()),
+            false => {
+                Err(self.node.create_unavailable_refusal("the node cannot store a finding on two nodes".to_owned()))
+            }
+        }
+    }
+
     /// Reports `finding` once a leader confirms that the registry lacks `public_key`. A node with a
     /// stale registry would otherwise report every newly enrolled robot, and an incomplete restore each that a disk returns.
     pub fn report_unless_enrolled(self: &Arc<Self>, public_key: PublicKey, finding: Finding) {
-        let (id, context) = (finding.get_id(), self.clone());
-        let mut unconfirmed = self.reporter.unconfirmed.lock();
+        let (id, reporter) = (finding.get_id(), self.clone());
+        let mut unconfirmed = self.unconfirmed.lock();
         if unconfirmed.len() == MAX_UNCONFIRMED_FINDINGS || !unconfirmed.insert(id) {
             return;
         }
-        self.tasks.spawn(async move {
-            while context.control.confirm_version().await.is_err() || context.control.get_state().is_being_restored() {
+        self.node.tasks.spawn(async move {
+            while reporter.node.control.confirm_version().await.is_err()
+                || reporter.node.control.get_state().is_being_restored()
+            {
                 tokio::time::sleep(CONFIRMATION_INTERVAL).await;
             }
-            if context.control.get_state().robots.get_by_public_key(&public_key).is_none() {
-                context.report_finding(finding).await;
+            if reporter.node.control.get_state().robots.get_by_public_key(&public_key).is_none() {
+                reporter.report_finding(finding).await;
             }
-            context.reporter.unconfirmed.lock().remove(&id);
+            reporter.unconfirmed.lock().remove(&id);
         });
     }
 
@@ -120,7 +144,7 @@ impl Context {
     /// Reports that the clocks of `later` do not follow those of `earlier`, which it continues.
     pub async fn report_reordering(&self, [earlier, later]: &[StoredRecord; 2]) {
         let (stream, sequence) = (later.get_summary().stream, later.get_summary().range.sequences.first);
-        if stream.class == StreamClass::Unsealed {
+        if matches!(stream.class, StreamClass::Unsealed | StreamClass::Payloads) {
             return;
         }
         let detail =
@@ -137,7 +161,7 @@ impl Context {
     /// Reports `fork`. The control state merges the reports about one chain into one finding.
     pub async fn report_fork(&self, fork: &Fork) {
         let (stream, sequence) = (fork.inserted.get_summary().stream, fork.sequence);
-        if stream.class == StreamClass::Unsealed {
+        if matches!(stream.class, StreamClass::Unsealed | StreamClass::Payloads) {
             return;
         }
         let is_one_boot = find_boot(&fork.held, sequence) == find_boot(&fork.inserted, sequence);
@@ -157,13 +181,13 @@ impl Context {
             ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)
         };
         // A finding of release 0.1.0 has another id.
-        let is_recorded = (self.control.get_state().findings.iter_robot(stream.robot)).any(|record| {
+        let is_recorded = (self.node.control.get_state().findings.iter_robot(stream.robot)).any(|record| {
             let known = &record.finding;
             (known.kind, known.chain, known.discriminator) == (FindingKind::Fork, Some(stream.chain), 0)
                 && known.sequences.is_some_and(|known| known.first <= sequence)
         });
         if is_recorded || self.report_finding(finding).await {
-            self.reporter.forks.write().insert(stream.chain);
+            self.forks.write().insert(stream.chain);
         }
     }
 }

@@ -12,9 +12,11 @@ pub struct ReplicaOptions {
     pub disk_since: i64,
     /// The greatest error of a node's wall clock while it is synchronized.
     pub clock_error_bound: Duration,
-    /// How long a live segment that is not urgent may wait for others to share its batch.
+    /// The longest time for which a non-urgent live segment waits for other segments to share its batch.
     pub live_batch_interval: Duration,
-    /// The most live bytes that may be in progress before robots are throttled.
+    /// The longest wait of a batch that is still small after `live_batch_interval`, as on a lightly loaded node.
+    pub small_batch_interval: Duration,
+    /// The most live bytes that may be in progress before segments wait in a queue.
     pub live_budget_bytes: usize,
     /// The other classes yield while a live segment is later than the fastest recent one by this much.
     pub tolerated_delay: Duration,
@@ -35,6 +37,7 @@ impl ReplicaOptions {
             disk_since: 0,
             clock_error_bound: Duration::from_millis(10),
             live_batch_interval: Duration::from_millis(12),
+            small_batch_interval: Duration::from_millis(36),
             live_budget_bytes: 32 << 20,
             tolerated_delay: Duration::from_millis(50),
             backlog_budget_bytes: 64 << 20,

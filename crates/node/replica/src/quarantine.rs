@@ -8,7 +8,7 @@ use cbb_format::system::is_redactable_type;
 use cbb_format::{Compression, DecodedSegment, Entry, FormatError, Payload, RobotId, Segment, SegmentBuilder};
 use cbb_platform::{OpenMode, WorkClass};
 
-use crate::context::Context;
+use crate::local_node::LocalNode;
 
 const MAX_QUARANTINE_BYTES: u64 = 1 << 30;
 const MAX_QUARANTINE_FILES_PER_ROBOT: usize = 16;
@@ -36,9 +36,17 @@ fn redact_segment(bytes: &Bytes) -> Bytes {
     redact().unwrap_or_else(|_| bytes.slice_ref(Segment::get_envelope_bytes(bytes)))
 }
 
+/// The directory of refused segments.
+pub(crate) struct Quarantine {
+    node: Arc<LocalNode>,
+    /// Serializes the changes of the directory, so that its quotas hold.
+    directory_lock: tokio::sync::Mutex<()>,
+}
+
 /// Redacts the version 1 files in the background.
-pub(crate) fn start(context: &Arc<Context>) {
-    let (file_system, directory) = (context.platform.file_system.clone(), context.options.quarantine_directory.clone());
+pub(crate) fn start(quarantine: &Arc<Quarantine>) {
+    let (file_system, directory) =
+        (quarantine.node.platform.file_system.clone(), quarantine.node.options.quarantine_directory.clone());
     let redact_files = move || -> io::Result<()> {
         for name in file_system.list_directory(&directory)? {
             if let Some(stem) = name.strip_suffix(UNREDACTED_FILE_SUFFIX) {
@@ -50,10 +58,10 @@ pub(crate) fn start(context: &Arc<Context>) {
         }
         Ok(())
     };
-    let task_context = context.clone();
-    context.tasks.spawn(async move {
-        let _exclusive = task_context.reporter.quarantine_lock.lock().await;
-        if let Err(error) = task_context.platform.run_blocking(WorkClass::Repair, redact_files).await
+    let task_quarantine = quarantine.clone();
+    quarantine.node.tasks.spawn(async move {
+        let _exclusive = task_quarantine.directory_lock.lock().await;
+        if let Err(error) = task_quarantine.node.platform.run_blocking(WorkClass::Repair, redact_files).await
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%error, "cannot redact the quarantined segments");
@@ -61,11 +69,16 @@ pub(crate) fn start(context: &Arc<Context>) {
     });
 }
 
-impl Context {
+impl Quarantine {
+    pub fn new(node: &Arc<LocalNode>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), directory_lock: Default::default() })
+    }
+
     /// Keeps a refused segment without its payloads, within the quotas. Returns the file's name if it was kept.
     pub async fn quarantine_segment(self: &Arc<Self>, robot: RobotId, bytes: Bytes) -> Option<String> {
-        let _exclusive = self.reporter.quarantine_lock.lock().await;
-        let (file_system, directory) = (self.platform.file_system.clone(), self.options.quarantine_directory.clone());
+        let _exclusive = self.directory_lock.lock().await;
+        let (file_system, directory) =
+            (self.node.platform.file_system.clone(), self.node.options.quarantine_directory.clone());
         let write_file = move || -> io::Result<Option<String>> {
             let prefix = format!("robot-{robot}-");
             let name = format!("{prefix}{}{FILE_SUFFIX}", cbb_crypto::sha256(&[&bytes]));
@@ -85,7 +98,7 @@ impl Context {
             file_system.replace_file(&directory.join(&name), &bytes)?;
             Ok(Some(name))
         };
-        let result = self.platform.run_blocking(WorkClass::Disk, write_file).await;
+        let result = self.node.platform.run_blocking(WorkClass::Disk, write_file).await;
         result.inspect_err(|error| tracing::warn!(%error, %robot, "cannot quarantine a segment")).ok().flatten()
     }
 }

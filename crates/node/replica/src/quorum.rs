@@ -14,12 +14,12 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
-use crate::fencing::Placement;
+use crate::fencing::{Fencing, Placement};
+use crate::local_node::LocalNode;
 
 const LIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The peers of an overloaded node are slow too, and a timeout wastes their work and closes the connection.
-const THROTTLED_LIVE_TIMEOUT: Duration = Duration::from_secs(10);
+const OVERLOADED_LIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const BULK_TIMEOUT: Duration = Duration::from_secs(20);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a remote coordinator is awaited before the next is asked too. A paused node counts as live for longer.
@@ -66,40 +66,46 @@ impl Rpc for Coordinate {
     type Response = Result<(), WriteError>;
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    register_replicate::<true>(context, Priority::Live);
-    register_replicate::<false>(context, Priority::Bulk);
-    let handler_context = context.clone();
-    context.mesh.register_with_attachment(move |_, request: Coordinate, attachment| {
-        let context = handler_context.clone();
+/// Coordinates the writes of this node, and serves the writes of its peers.
+pub(crate) struct QuorumWriter {
+    node: Arc<LocalNode>,
+    fencing: Arc<Fencing>,
+}
+
+pub(crate) fn start(writer: &Arc<QuorumWriter>) {
+    register_replicate::<true>(writer, Priority::Live);
+    register_replicate::<false>(writer, Priority::Bulk);
+    let handler_writer = writer.clone();
+    writer.node.mesh.register_with_attachment(move |_, request: Coordinate, attachment| {
+        let writer = handler_writer.clone();
         async move {
-            context.wait_for_version(request.version).await;
+            writer.node.wait_for_version(request.version).await;
             let records =
                 StoredRecord::parse_all(&attachment).map_err(|error| WriteError::NoQuorum(error.to_string()))?;
-            let write = context.write_records(records, Priority::Live);
+            let write = writer.write_records(records, Priority::Live);
             let mut result = Ok(());
             let stragglers = write.wait_for_quorums(|_, outcome| result = result.clone().and(outcome)).await;
-            context.tasks.spawn(stragglers);
+            writer.node.tasks.spawn(stragglers);
             result
         }
         .map(|result| (result, Vec::new()))
     });
 }
 
-fn register_replicate<const IS_LIVE: bool>(context: &Arc<Context>, priority: Priority) {
-    let handler_context = context.clone();
-    context.mesh.register_with_attachment(move |_, request: Replicate<IS_LIVE>, attachment| {
-        let context = handler_context.clone();
+fn register_replicate<const IS_LIVE: bool>(writer: &Arc<QuorumWriter>, priority: Priority) {
+    let handler_writer = writer.clone();
+    writer.node.mesh.register_with_attachment(move |_, request: Replicate<IS_LIVE>, attachment| {
+        let writer = handler_writer.clone();
         async move {
             let records = StoredRecord::parse_all(&attachment).map_err(|error| error.to_string())?;
-            let state = context.control.get_state();
+            let state = writer.node.control.get_state();
             let is_replica = |record: &StoredRecord| {
-                get_replicas(&state, record).is_some_and(|replicas| replicas.contains(&context.node_id))
+                get_replicas(&state, record).is_some_and(|replicas| replicas.contains(&writer.node.id))
             };
             if state.version < request.coordinator_version && !records.iter().all(is_replica) {
-                context.wait_for_version(request.coordinator_version).await;
+                writer.node.wait_for_version(request.coordinator_version).await;
             }
-            context.confirm_records(request.coordinator_version, records, priority).await
+            writer.confirm_records(request.coordinator_version, records, priority).await
         }
         .map(|result| (result, Vec::new()))
     });
@@ -147,7 +153,7 @@ impl Target {
 
 /// A write that has been sent to all replicas.
 pub(crate) struct PendingWrite {
-    context: Arc<Context>,
+    writer: Arc<QuorumWriter>,
     /// The failure domains of the targets, as of the start of the write.
     nodes: Nodes,
     records: Vec<StoredRecord>,
@@ -196,8 +202,9 @@ impl PendingWrite {
             rewrites.extend(superseded.into_iter().map(|(epoch, indexes)| self.rewrite_records(epoch, indexes)));
             let targets = Vec::from_iter(self.targets.iter().filter(|target| self.has_valid_confirmation(target)));
             for (index, is_waiting) in is_waiting.iter_mut().enumerate().filter(|(_, is_waiting)| **is_waiting) {
-                let holders = targets.iter().filter(|target| target.find_placement(index) == Some(Placement::Durable));
-                if self.nodes.is_write_quorum(holders.map(|target| target.node)) {
+                let replica_nodes =
+                    targets.iter().filter(|target| target.find_placement(index) == Some(Placement::Durable));
+                if self.nodes.is_write_quorum(replica_nodes.map(|target| target.node)) {
                     *is_waiting = false;
                     on_outcome(index, Ok(()));
                 }
@@ -222,39 +229,43 @@ impl PendingWrite {
         epoch: u64,
         indexes: Vec<usize>,
     ) -> BoxFuture<'static, Vec<(usize, Result<(), WriteError>)>> {
-        let (context, priority) = (self.context.clone(), self.priority);
+        let (writer, priority) = (self.writer.clone(), self.priority);
         let records = Vec::from_iter(indexes.iter().map(|index| self.records[*index].clone()));
         Box::pin(async move {
             let mut outcomes = Vec::new();
-            if context.wait_for_version(epoch).await.version >= epoch {
-                let write = context.write_records(records, priority);
+            if writer.node.wait_for_version(epoch).await.version >= epoch {
+                let write = writer.write_records(records, priority);
                 let stragglers =
                     write.wait_for_quorums(|index, outcome| outcomes.push((indexes[index], outcome))).await;
-                context.tasks.spawn(stragglers);
+                writer.node.tasks.spawn(stragglers);
             }
             outcomes
         })
     }
 
-    /// A node that has restarted since it confirmed may have lost its disk and already listed its peers, so that
-    /// confirmation no longer counts.
+    /// A node that has restarted since its confirmation may have lost its disk, and may already have listed the records
+    /// of its peers. Its confirmation therefore no longer counts.
     fn has_valid_confirmation(&self, target: &Target) -> bool {
         target.confirmation.as_ref().is_some_and(|confirmation| {
-            let announced = self.context.fencing.get_incarnation(target.node);
+            let announced = self.writer.fencing.get_incarnation(target.node);
             announced == target.announced_incarnation || announced == Some(confirmation.incarnation)
         })
     }
 }
 
-impl Context {
+impl QuorumWriter {
+    pub fn new(node: &Arc<LocalNode>, fencing: &Arc<Fencing>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), fencing: fencing.clone() })
+    }
+
     fn confirm_records(
         self: &Arc<Self>,
         version: u64,
         records: Vec<StoredRecord>,
         priority: Priority,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
-        let incarnation = self.incarnation;
-        let insertion = self.insert_records(version, records, priority);
+        let incarnation = self.node.incarnation;
+        let insertion = self.fencing.insert_records(version, records, priority);
         Box::pin(async move {
             Ok(Confirmation { incarnation, placements: insertion.await.map_err(|error| error.to_string())? })
         })
@@ -267,12 +278,16 @@ impl Context {
         attachment: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
         let timeout = match IS_LIVE {
-            true if self.live_admission.is_throttling() => THROTTLED_LIVE_TIMEOUT,
+            true if self.node.overload.is_overloaded() => OVERLOADED_LIVE_TIMEOUT,
             true => LIVE_TIMEOUT,
             false => BULK_TIMEOUT,
         };
-        let call =
-            self.mesh.call_with_attachment(peer, &Replicate::<IS_LIVE> { coordinator_version }, attachment, timeout);
+        let call = self.node.mesh.call_with_attachment(
+            peer,
+            &Replicate::<IS_LIVE> { coordinator_version },
+            attachment,
+            timeout,
+        );
         Box::pin(async move { call.await.map_err(|error| error.to_string())?.0 })
     }
 
@@ -284,7 +299,7 @@ impl Context {
         priority: Priority,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
         match priority {
-            _ if node == self.node_id => self.confirm_records(version, records.cloned().collect(), priority),
+            _ if node == self.node.id => self.confirm_records(version, records.cloned().collect(), priority),
             Priority::Live => self.replicate::<true>(node, version, encode_records(records)),
             Priority::Bulk => self.replicate::<false>(node, version, encode_records(records)),
         }
@@ -293,27 +308,27 @@ impl Context {
     /// Sends each record to its three replicas, of which this node must be one. The records of a shard whose previous
     /// replicas are not fenced are sent after that fence, and the other records do not wait for them.
     pub fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
-        let state = self.control.get_state();
+        let state = self.node.control.get_state();
         let (mut fences, mut target_indexes) = (BTreeMap::new(), BTreeMap::<_, Vec<usize>>::new());
         let admit_record = |(index, record): (usize, &StoredRecord)| {
             let shard = state.get_robot_shard(record.get_summary().stream.robot);
-            let shard = shard.filter(|shard| shard.replicas.contains(&self.node_id));
-            let shard = shard.ok_or(WriteError::NotReplica(self.node_id))?;
-            let unfenced_shard = (!self.is_shard_fenced(shard)).then_some(shard.id);
+            let shard = shard.filter(|shard| shard.replicas.contains(&self.node.id));
+            let shard = shard.ok_or(WriteError::NotReplica(self.node.id))?;
+            let unfenced_shard = (!self.fencing.is_shard_fenced(shard)).then_some(shard.id);
             if unfenced_shard.is_some() {
                 fences.entry(shard.id).or_insert_with(|| self.clone().wait_for_fence(shard.clone()).boxed().shared());
             }
             // The peers come first, so that their writes overlap the local one.
             for node in shard.replicas {
-                target_indexes.entry((unfenced_shard, node == self.node_id, node)).or_default().push(index);
+                target_indexes.entry((unfenced_shard, node == self.node.id, node)).or_default().push(index);
             }
             Ok(())
         };
         let admissions = records.iter().enumerate().map(admit_record).collect();
 
-        let (context, nodes, version) = (self.clone(), state.nodes.clone(), state.version);
+        let (writer, nodes, version) = (self.clone(), state.nodes.clone(), state.version);
         let mut write = PendingWrite {
-            context,
+            writer,
             nodes,
             records,
             priority,
@@ -327,11 +342,11 @@ impl Context {
             let reply = match unfenced_shard {
                 None => self.send_records(node, version, records, priority),
                 Some(shard) => {
-                    let (context, fence, records) =
+                    let (writer, fence, records) =
                         (self.clone(), fences[&shard].clone(), Vec::from_iter(records.cloned()));
                     Box::pin(async move {
                         fence.await?;
-                        context.send_records(node, version, records.iter(), priority).await
+                        writer.send_records(node, version, records.iter(), priority).await
                     })
                 }
             };
@@ -343,26 +358,26 @@ impl Context {
     }
 
     async fn wait_for_fence(self: Arc<Self>, shard: Arc<Shard>) -> Result<(), String> {
-        self.fence_shard(&shard).await;
+        self.fencing.fence_shard(&shard).await;
         let describe_failure = || format!("the previous replicas of shard {} are not fenced yet", shard.id);
-        self.is_shard_fenced(&shard).then_some(()).ok_or_else(describe_failure)
+        self.fencing.is_shard_fenced(&shard).then_some(()).ok_or_else(describe_failure)
     }
 
     /// Saves verified records of any shards, through one replica of each.
     pub async fn save_records(&self, records: Vec<StoredRecord>) -> Result<(), WriteError> {
-        let state = self.control.get_state();
+        let state = self.node.control.get_state();
         let mut groups = BTreeMap::<ReplicaSet, Vec<StoredRecord>>::new();
         for record in records {
-            let replicas = get_replicas(&state, &record).ok_or(WriteError::NotReplica(self.node_id))?;
+            let replicas = get_replicas(&state, &record).ok_or(WriteError::NotReplica(self.node.id))?;
             groups.entry(replicas).or_default().push(record);
         }
         let version = state.version;
         let save_group = |(mut replicas, records): (ReplicaSet, Vec<StoredRecord>)| async move {
-            replicas.sort_by_key(|node| (*node != self.node_id, !self.control.is_node_live(*node)));
+            replicas.sort_by_key(|node| (*node != self.node.id, !self.node.control.is_node_live(*node)));
             let call =
                 |node| {
                     let attachment = encode_records(&records);
-                    self.mesh.call_with_attachment(node, &Coordinate { version }, attachment, FORWARD_TIMEOUT).map(
+                    self.node.mesh.call_with_attachment(node, &Coordinate { version }, attachment, FORWARD_TIMEOUT).map(
                         |reply| {
                             Some(reply.map_or_else(
                                 |error| Err(WriteError::NoQuorum(error.to_string())),
@@ -371,7 +386,7 @@ impl Context {
                         },
                     )
                 };
-            let hedge_delay = if replicas[0] == self.node_id { FORWARD_TIMEOUT } else { FORWARD_HEDGE_DELAY };
+            let hedge_delay = if replicas[0] == self.node.id { FORWARD_TIMEOUT } else { FORWARD_HEDGE_DELAY };
             let is_saved = |replies: &[(_, Result<(), _>)]| replies.iter().any(|(_, result)| result.is_ok());
             let mut replies = collect_replies(&replicas, 1, hedge_delay, call, is_saved).await;
             replies.pop().expect("each call has a result").1

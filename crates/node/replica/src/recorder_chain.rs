@@ -8,15 +8,14 @@ use std::sync::Arc;
 use cbb_format::system::{Genesis, SHUTDOWN, SystemEvent};
 use cbb_format::{
     ChainId, Compression, DecodedSegment, Entry, FormatError, Hash, Header, Payload, RobotId, SaltSeed, SealBody,
-    Segment, SegmentBuilder, ShardId, StoredRecord, StreamClass, StreamKey, Summary, Token,
+    Segment, SegmentBuilder, ShardId, SigningKey, StoredRecord, StreamClass, StreamKey, Summary, Token,
 };
 use parking_lot::Mutex;
 
 use crate::SubmitError;
-use crate::context::Context;
-
-#[derive(Default)]
-pub(crate) struct RecorderChains(Mutex<BTreeMap<ShardId, Arc<tokio::sync::Mutex<Chain>>>>);
+use crate::local_node::LocalNode;
+use crate::quorum::QuorumWriter;
+use crate::time::TimeSource;
 
 #[derive(Default)]
 struct Chain {
@@ -31,7 +30,31 @@ pub fn is_recorder_record(summary: &Summary) -> bool {
     sequence > 0 && (summary.last.boot, summary.last.hlc) == (0, sequence + 1) && !summary.has_type(SHUTDOWN)
 }
 
-impl Context {
+/// This node's own chain of each shard.
+pub(crate) struct RecorderChains {
+    node: Arc<LocalNode>,
+    time: Arc<TimeSource>,
+    quorum: Arc<QuorumWriter>,
+    key: SigningKey,
+    chains: Mutex<BTreeMap<ShardId, Arc<tokio::sync::Mutex<Chain>>>>,
+}
+
+impl RecorderChains {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        time: &Arc<TimeSource>,
+        quorum: &Arc<QuorumWriter>,
+        key: SigningKey,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            time: time.clone(),
+            quorum: quorum.clone(),
+            key,
+            chains: Default::default(),
+        })
+    }
+
     /// Appends an entry to this node's chain for `shard`, and returns its token once it is saved.
     pub async fn save_recorder_entry(
         &self,
@@ -39,10 +62,10 @@ impl Context {
         event_type: &str,
         payload: &[u8],
     ) -> Result<Token, SubmitError> {
-        let state = self.control.get_state();
+        let state = self.node.control.get_state();
         let robot = state.shards.get(shard).and_then(|shard| state.robots.get(shard.recorder_robot));
         let robot = robot.ok_or_else(|| SubmitError::Invalid(format!("shard {shard} does not exist")))?;
-        let chain = self.recorder_chains.0.lock().entry(shard).or_default().clone();
+        let chain = self.chains.lock().entry(shard).or_default().clone();
         let mut chain = chain.lock().await;
         self.save_chain_head(&mut chain).await?;
 
@@ -63,7 +86,7 @@ impl Context {
     }
 
     async fn save_chain_head(&self, chain: &mut Chain) -> Result<(), SubmitError> {
-        self.save_records(chain.unsaved.iter().cloned().collect()).await?;
+        self.quorum.save_records(chain.unsaved.iter().cloned().collect()).await?;
         chain.unsaved = None;
         Ok(())
     }
@@ -74,7 +97,7 @@ impl Context {
         mut head: Option<Token>,
         events: &[(&str, &[u8])],
     ) -> Result<(Token, StoredRecord), FormatError> {
-        let (seed, wall_time) = (SaltSeed(self.platform.generate_random()), self.get_approximate_time());
+        let (seed, wall_time) = (SaltSeed(self.node.platform.generate_random()), self.time.get_approximate_time());
         let mut builder = SegmentBuilder::default();
         for &(event_type, bytes) in events {
             let sequence = head.map_or(0, |head| head.sequence + 1);
@@ -106,7 +129,7 @@ impl Context {
         let mut decoded = DecodedSegment::default();
         decoded.decode(&segment)?;
         let stream = StreamKey { robot, chain: head.chain, class: StreamClass::Sealed };
-        let summary = Summary::extract(stream, &segment, &decoded, self.get_receipt_time(), |_| false);
+        let summary = Summary::extract(stream, &segment, &decoded, self.time.get_receipt_time(), |_| false);
         Ok((head, StoredRecord::new(summary, &segment, &decoded, None)))
     }
 }

@@ -1,21 +1,29 @@
 //! The handle through which the rest of a node uses the data plane.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_consensus::Control;
 use cbb_format::{ChainRange, NodeId, RobotId, ShardId, SigningKey, StoredRecord, TimeInterval, Token};
-use cbb_platform::{Platform, TaskGroup};
+use cbb_platform::Platform;
 use cbb_protocol::Mesh;
 use cbb_storage::Store;
 
-use crate::context::Context;
+use crate::fencing::Fencing;
+use crate::findings::Reporter;
 use crate::ingest::Ingest;
-use crate::scheduler::{self, LiveAdmission};
+use crate::local_node::LocalNode;
+use crate::quarantine::Quarantine;
+use crate::quorum::QuorumWriter;
+use crate::recorder_chain::RecorderChains;
+use crate::recovery_state::RecoveryState;
+use crate::repair::AntiEntropy;
+use crate::time::TimeSource;
 use crate::{
-    ConnectedRobot, MissingCopies, ReplicaOptions, Stats, SubmitError, WriteError, fencing, ingest, quorum, repair,
-    time,
+    ConnectedRobot, HeldPayloads, MissingCopies, ReplicaOptions, RequestedPayloads, Stats, SubmitError, WriteError,
+    fencing, ingest, quarantine, quorum, repair, time,
 };
 
 /// A wall clock further than this from the confirmed time is reported as wrong.
@@ -35,7 +43,18 @@ pub struct ReplicaStatus {
 
 /// A node's data plane. Clones share it.
 #[derive(Clone)]
-pub struct Replica(Arc<Context>);
+pub struct Replica(Arc<Components>);
+
+/// The components that [`Replica`] calls. Their tasks and handlers own the others.
+struct Components {
+    node: Arc<LocalNode>,
+    time: Arc<TimeSource>,
+    recovery: Arc<RecoveryState>,
+    quorum: Arc<QuorumWriter>,
+    anti_entropy: Arc<AntiEntropy>,
+    recorder_chains: Arc<RecorderChains>,
+    ingest: Ingest,
+}
 
 impl Replica {
     /// Starts serving robots and peers on `mesh`. `key` is the node's key, and `clock` is `platform.clock`.
@@ -48,70 +67,69 @@ impl Replica {
         key: SigningKey,
         options: ReplicaOptions,
     ) -> Self {
-        let (ingest, queues) = Ingest::new(platform.executor.count_event_loops());
-        let context = Arc::new(Context {
-            node_id: mesh.get_node_id(),
+        let node = Arc::new(LocalNode {
+            id: mesh.get_node_id(),
             incarnation: platform.generate_random(),
             digest_secret: control.get_state().fleet.get_digest_secret(),
-            live_admission: LiveAdmission::new(options.live_budget_bytes).into(),
-            quotas: Default::default(),
+            options,
             platform,
             mesh,
             control,
             store,
-            key,
-            options,
-            ingest,
-            time: time::TimeSource::new(clock),
-            fencing: Default::default(),
-            repair: Default::default(),
-            reporter: Default::default(),
-            recorder_chains: Default::default(),
+            overload: Arc::default(),
             stats: Stats::default(),
-            tasks: TaskGroup::default(),
+            tasks: Arc::default(),
         });
-        scheduler::start(&context);
-        time::start(&context);
-        fencing::start(&context);
-        crate::quarantine::start(&context);
-        quorum::start(&context);
-        repair::start(&context);
-        ingest::start(&context, queues);
-        Self(context)
+        let time = TimeSource::new(&node, &clock);
+        let reporter = Reporter::new(&node, &time);
+        let quarantine = Quarantine::new(&node);
+        let recovery = RecoveryState::new(&node);
+        let unchecked_robots = Arc::default();
+        let fencing = Fencing::new(&node, &recovery, &reporter, &unchecked_robots);
+        let quorum = QuorumWriter::new(&node, &fencing);
+        let recorder_chains = RecorderChains::new(&node, &time, &quorum, key);
+
+        time::start(&time);
+        fencing::start(&fencing);
+        quarantine::start(&quarantine);
+        quorum::start(&quorum);
+        let (inventories, anti_entropy) = repair::start(&node, &recovery, &fencing, &reporter, &unchecked_robots);
+        let ingest = Ingest::start(&node, &time, &reporter, &quarantine, &quorum, &inventories, &unchecked_robots);
+        Self(Arc::new(Components { node, time, recovery, quorum, anti_entropy, recorder_chains, ingest }))
     }
 
     /// Closes all robot connections and stops background work. Robots resend what was not acknowledged.
     pub fn shutdown(&self) {
-        self.0.tasks.stop();
+        self.0.node.tasks.stop();
     }
 
     /// Whether this node holds everything of `shard` that it ever confirmed, so that what it lacks is
     /// *absent* and not *unknown*. Check it both before and after reading the store.
     pub fn is_up_to_date(&self, shard: ShardId) -> bool {
         // The recovery task can be waiting for a dead peer when this node joins `shard`.
-        self.0.is_up_to_date(&self.0.control.get_state(), shard)
-            || self.0.is_up_to_date(&self.0.mark_joined_shards(), shard)
+        self.0.recovery.is_up_to_date(&self.0.node.control.get_state(), shard)
+            || self.0.recovery.is_up_to_date(&self.0.recovery.mark_joined_shards(), shard)
     }
 
     /// Returns for how long this node has lost nothing that it confirmed of `shard`, even if it is not up to date.
     pub fn get_intact_duration(&self, shard: ShardId) -> Duration {
-        self.0.get_intact_duration(shard)
+        self.0.recovery.get_intact_duration(shard)
     }
 
     /// Whether this node would be up to date at once for a shard that it joins from now on.
     pub fn can_join_shards(&self) -> bool {
-        self.0.can_join_shards()
+        self.0.recovery.can_join_shards()
     }
 
     /// Whether this node is the first live replica of `shard` that can write, or the first live one if none can.
     /// It does the deferred work. Two nodes can believe this at the same time, so that work must be idempotent.
     pub fn is_primary(&self, shard: ShardId) -> bool {
-        self.find_primary(shard) == Some(self.0.node_id)
+        self.find_primary(shard) == Some(self.0.node.id)
     }
 
     /// Returns the node that this node takes for the primary of `shard`; see [`Self::is_primary`].
     pub fn find_primary(&self, shard: ShardId) -> Option<NodeId> {
-        let Context { control, node_id, .. } = &*self.0;
+        let LocalNode { control, id: node_id, .. } = &*self.0.node;
         let state = control.get_state();
         let replicas = state.shards.get(shard)?.replicas;
         // Only replicas receive each other's pings. Other nodes see that the leader has marked one down.
@@ -122,24 +140,30 @@ impl Replica {
         replicas.into_iter().filter(|node| control.is_node_live(*node)).min_by_key(is_unwritable)
     }
 
-    /// Whether the node has more live segments than it can save, and throttles its robots.
+    /// Whether the node has more live segments than it can save, and limits its robots' credit.
     pub fn is_overloaded(&self) -> bool {
-        self.0.live_admission.is_throttling()
+        self.0.node.overload.is_overloaded()
     }
 
     /// Waits some seconds while the node is overloaded. For periodic work whose cost grows with the number of robots.
     pub async fn yield_to_live_segments(&self) {
-        self.0.live_admission.yield_to_live_segments().await;
+        self.0.node.overload.yield_to_live_segments().await;
     }
 
     /// Returns the control state with the chains and keys that saved segments prove, and that await a Raft majority.
     pub fn get_provisional_state(&self) -> Arc<cbb_control_state::ControlState> {
-        self.0.get_provisional_state(None)
+        self.0.ingest.proposals.get_provisional_state(None)
+    }
+
+    /// Waits until the chains and keys that acknowledged segments prove are committed, unless no majority is live to elect
+    /// a leader. It returns at once unless a registration is late.
+    pub async fn wait_for_registrations(&self) {
+        self.0.ingest.proposals.wait_for_shared_registrations().await;
     }
 
     /// Saves records that a node has verified before. This node need not be one of their replicas.
     pub async fn save_records(&self, records: Vec<StoredRecord>) -> Result<(), WriteError> {
-        self.0.save_records(records).await
+        self.0.quorum.save_records(records).await
     }
 
     /// Verifies and saves one segment of a salvaged spool. A segment without seals is saved as an
@@ -150,7 +174,7 @@ impl Replica {
         segment: Bytes,
         submitted_by: &str,
     ) -> Result<ChainRange, SubmitError> {
-        self.0.submit_segment(robot, segment, submitted_by).await
+        self.0.ingest.salvager.submit_segment(robot, segment, submitted_by).await
     }
 
     /// Verifies and saves records of another disk, which are in the order of their chain. Returns the refused ranges,
@@ -161,17 +185,27 @@ impl Replica {
         trust: crate::Trust,
         submitted_by: &str,
     ) -> Result<Vec<(cbb_format::SequenceRange, String)>, SubmitError> {
-        self.0.import_records(records, trust, submitted_by).await
+        self.0.ingest.importer.import_records(records, trust, submitted_by).await
     }
 
     /// Returns what each reachable replica holds of `stream`.
     pub async fn compare_stream(&self, stream: crate::ForeignStream) -> Vec<crate::ReplicaRanges> {
-        self.0.compare_stream(stream).await
+        repair::compare_stream(&self.0.node, stream).await
     }
 
     /// Asks `robots` to upload `window` before their other backlog, also if they connect later.
     pub fn prioritize(&self, robots: &[RobotId], window: TimeInterval) {
-        self.0.prioritize(robots, window);
+        ingest::prioritize(&self.0.node, robots, window);
+    }
+
+    /// Asks `robots` for their deferred payloads of `window` and of their ranges, also if they connect later. Returns the
+    /// replies of those that have a range and have answered within a few seconds.
+    pub async fn capture_payloads(
+        &self,
+        window: TimeInterval,
+        robots: BTreeMap<RobotId, RequestedPayloads>,
+    ) -> BTreeMap<RobotId, HeldPayloads> {
+        self.0.ingest.captures.capture_payloads(window, robots).await
     }
 
     /// Appends an entry to a chain of the shard's recorder robot, and returns its token once it is
@@ -182,42 +216,42 @@ impl Replica {
         event_type: &str,
         payload: &[u8],
     ) -> Result<Token, SubmitError> {
-        self.0.save_recorder_entry(shard, event_type, payload).await
+        self.0.recorder_chains.save_recorder_entry(shard, event_type, payload).await
     }
 
     /// Returns an interval that contains the present time, unless no two nodes' clocks agree.
     pub fn get_time_interval(&self) -> Option<TimeInterval> {
-        self.0.get_time_interval()
+        self.0.time.get_time_interval()
     }
 
     /// Returns the local status.
     pub fn get_status(&self) -> ReplicaStatus {
-        let context = &self.0;
-        let state = context.control.get_state();
-        let shards = state.shards.iter_node(context.node_id).filter(|shard| shard.replicas.contains(&context.node_id));
-        let time = context.get_time_interval();
-        let wall_time = context.time.get_machine_time();
+        let Components { node, time: time_source, recovery, ingest, .. } = &*self.0;
+        let state = node.control.get_state();
+        let shards = state.shards.iter_node(node.id).filter(|shard| shard.replicas.contains(&node.id));
+        let time = time_source.get_time_interval();
+        let wall_time = time_source.get_machine_time();
         ReplicaStatus {
             recovering_shards: shards
                 .map(|shard| shard.id)
-                .filter(|shard| !context.is_up_to_date(&state, *shard))
+                .filter(|shard| !recovery.is_up_to_date(&state, *shard))
                 .collect(),
             is_time_confirmed: time.is_some(),
             is_clock_wrong: time.is_some_and(|time| {
                 wall_time.abs_diff(wall_time.clamp(time.earliest, time.latest)) > MAX_CLOCK_OFFSET_NS
             }),
-            connected_robots: context.ingest.sessions.list_connected_robots(),
+            connected_robots: ingest.sessions.list_connected_robots(),
         }
     }
 
     /// Compares this node's shards with their other replicas now. The sum over all answering nodes
     /// counts each range once.
     pub async fn count_missing_copies(&self) -> MissingCopies {
-        self.0.count_missing_copies().await
+        self.0.anti_entropy.count_missing_copies().await
     }
 
     /// Returns the counters.
     pub fn get_stats(&self) -> &Stats {
-        &self.0.stats
+        &self.0.node.stats
     }
 }

@@ -16,7 +16,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::local_node::LocalNode;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const UNCONFIRMED_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -106,7 +106,9 @@ impl Clock for NodeClock {
     fn get_wall_time(&self) -> Timestamp {
         let machine_time = self.machine.get_wall_time();
         let interval = self.get_interval();
-        interval.filter(|it| !it.contains(machine_time)).map_or(machine_time, |it| it.earliest.midpoint(it.latest))
+        interval
+            .filter(|interval| !interval.contains(machine_time))
+            .map_or(machine_time, |interval| interval.earliest.midpoint(interval.latest))
     }
 
     fn get_upper_bound(&self) -> Option<Timestamp> {
@@ -118,41 +120,48 @@ impl Clock for NodeClock {
     }
 }
 
+/// Confirms this node's time against its peers' clocks, and issues and checks beacons.
 pub(crate) struct TimeSource {
+    node: Arc<LocalNode>,
     clock: Arc<NodeClock>,
     beacon: Mutex<Option<Beacon>>,
     /// Robots share beacons, so each signature is checked once.
     valid_beacons: RwLock<HashSet<Beacon>>,
 }
 
+pub(crate) fn start(time_source: &Arc<TimeSource>) {
+    time_source
+        .node
+        .register(time_source, |time_source, _, ReadWallClock| async move { time_source.get_machine_time() });
+    let task_time_source = time_source.clone();
+    time_source.node.tasks.spawn(async move {
+        loop {
+            task_time_source.poll_clocks().await;
+            let is_confirmed = task_time_source.get_time_interval().is_some();
+            tokio::time::sleep(if is_confirmed { POLL_INTERVAL } else { UNCONFIRMED_POLL_INTERVAL }).await;
+        }
+    });
+}
+
 impl TimeSource {
-    pub fn new(clock: Arc<NodeClock>) -> Self {
-        Self { clock, beacon: Mutex::default(), valid_beacons: RwLock::default() }
+    pub fn new(node: &Arc<LocalNode>, clock: &Arc<NodeClock>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            clock: clock.clone(),
+            beacon: Default::default(),
+            valid_beacons: Default::default(),
+        })
     }
 
     /// Returns the uncorrected wall time. Only such readings are independent of each other.
     pub fn get_machine_time(&self) -> Timestamp {
         self.clock.machine.get_wall_time()
     }
-}
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, _, ReadWallClock| async move { context.time.get_machine_time() });
-    let task_context = context.clone();
-    context.tasks.spawn(async move {
-        loop {
-            task_context.poll_clocks().await;
-            let is_confirmed = task_context.get_time_interval().is_some();
-            tokio::time::sleep(if is_confirmed { POLL_INTERVAL } else { UNCONFIRMED_POLL_INTERVAL }).await;
-        }
-    });
-}
-
-impl Context {
     /// Returns an interval that contains the present time, unless no two clocks agree.
     pub fn get_time_interval(&self) -> Option<TimeInterval> {
-        let confirmation = (*self.time.clock.confirmation.read())?;
-        let now = self.platform.clock.get_monotonic_time();
+        let confirmation = (*self.clock.confirmation.read())?;
+        let now = self.node.platform.clock.get_monotonic_time();
         (now.saturating_sub(confirmation.monotonic_time) < MAX_CONFIRMATION_AGE_NS).then(|| confirmation.advance(now))
     }
 
@@ -161,24 +170,29 @@ impl Context {
         self.get_time_interval().map_or(Timestamp::MAX, |interval| interval.latest)
     }
 
+    /// Returns a time for the registry and for findings. It is not evidence.
+    pub fn get_approximate_time(&self) -> Timestamp {
+        self.get_time_interval().map_or_else(|| self.node.platform.clock.get_wall_time(), |interval| interval.earliest)
+    }
+
     /// Returns a recent beacon and the present time.
     pub fn issue_time(&self) -> Option<(Beacon, TimeInterval)> {
-        let mut latest_beacon = self.time.beacon.lock();
+        let mut latest_beacon = self.beacon.lock();
         let now = self.get_time_interval()?;
         latest_beacon.take_if(|beacon| now.earliest.abs_diff(beacon.issued.earliest) >= BEACON_INTERVAL_NS as u64);
-        Some((*latest_beacon.get_or_insert_with(|| Beacon::new(self.node_id, now, &self.mesh.get_key())), now))
+        Some((*latest_beacon.get_or_insert_with(|| Beacon::new(self.node.id, now, &self.node.mesh.get_key())), now))
     }
 
     /// Whether a node of the cluster signed `beacon`.
     pub fn is_beacon_valid(&self, state: &ControlState, beacon: &Beacon) -> bool {
-        if self.time.valid_beacons.read().contains(beacon) {
+        if self.valid_beacons.read().contains(beacon) {
             return true;
         }
         let mut keys = state.nodes.get(beacon.issuer).into_iter().flat_map(|node| node.iter_keys());
         let key = keys.find(|key| key.public_key.get_id() == beacon.key_id);
         let is_valid = key.is_some_and(|key| key.public_key.verify(&beacon.get_signed_message(), &beacon.signature));
         if is_valid {
-            let mut valid_beacons = self.time.valid_beacons.write();
+            let mut valid_beacons = self.valid_beacons.write();
             if valid_beacons.len() >= MAX_CACHED_BEACONS {
                 valid_beacons.clear();
             }
@@ -190,22 +204,26 @@ impl Context {
     /// Returns the nodes that follow this one in id order, wrapping around, with live ones first. Nodes with
     /// the same labels are preferred, because a warehouse's own nodes may be cut off from all others.
     fn select_time_peers(&self) -> Vec<NodeId> {
-        let state = self.control.get_state();
-        let mut peers: Vec<_> = state.nodes.iter_members().filter(|node| node.id != self.node_id).collect();
-        let own_labels = state.nodes.get(self.node_id).map(|node| &node.labels);
+        let state = self.node.control.get_state();
+        let mut peers: Vec<_> = state.nodes.iter_members().filter(|node| node.id != self.node.id).collect();
+        let own_labels = state.nodes.get(self.node.id).map(|node| &node.labels);
         peers.sort_by_cached_key(|node| {
-            (!self.control.is_node_live(node.id), Some(&node.labels) != own_labels, node.id < self.node_id, node.id)
+            (
+                !self.node.control.is_node_live(node.id),
+                Some(&node.labels) != own_labels,
+                node.id < self.node.id,
+                node.id,
+            )
         });
         peers.iter().take(POLLED_PEER_COUNT).map(|node| node.id).collect()
     }
 
     async fn poll_clocks(&self) {
-        let clock = &self.platform.clock;
-        let error_bound = self.options.clock_error_bound.as_nanos() as i64;
+        let clock = &self.node.platform.clock;
+        let error_bound = self.node.options.clock_error_bound.as_nanos() as i64;
         let start = clock.get_monotonic_time();
-        let mut readings =
-            vec![Reading::new(self.time.get_machine_time(), start, clock.get_monotonic_time(), error_bound)];
-        let call_peer = |peer| self.mesh.call(peer, &ReadWallClock, POLL_TIMEOUT);
+        let mut readings = vec![Reading::new(self.get_machine_time(), start, clock.get_monotonic_time(), error_bound)];
+        let call_peer = |peer| self.node.mesh.call(peer, &ReadWallClock, POLL_TIMEOUT);
         let mut replies: FuturesUnordered<_> = self.select_time_peers().into_iter().map(call_peer).collect();
         while let Some(reply) = replies.next().await {
             let Ok(wall_time) = reply else { continue };
@@ -221,7 +239,7 @@ impl Context {
 
     /// Keeps the current confirmation only if it is recent, consistent with `new` and narrower.
     fn update_confirmation(&self, new: Reading) {
-        let mut confirmation = self.time.clock.confirmation.write();
+        let mut confirmation = self.clock.confirmation.write();
         let is_current_better = confirmation.is_some_and(|current| {
             let interval = current.advance(new.monotonic_time);
             new.monotonic_time - current.monotonic_time < MAX_CONFIRMATION_AGE_NS / 3

@@ -146,9 +146,16 @@ pub async fn initialize_cluster(
     output_directory: &Path,
 ) -> Result<(), BootstrapError> {
     nodes.iter().try_for_each(|node| check_uninitialized(&node.config))?;
-    let platform = Platform::system();
     let descriptions: Vec<_> = nodes.iter().map(|node| node.description.clone()).collect();
-    let cluster = generate_cluster(&platform, fleet_name, &descriptions)?;
+    write_cluster(&generate_cluster(&Platform::system(), fleet_name, &descriptions)?, nodes, output_directory).await
+}
+
+pub(crate) async fn write_cluster(
+    cluster: &NewCluster,
+    nodes: &[NewNode],
+    output_directory: &Path,
+) -> Result<(), BootstrapError> {
+    let platform = Platform::system();
     for (node, identity) in nodes.iter().zip(&cluster.identities) {
         cbb_consensus::initialize_directory(&platform, &node.config.get_control_directory(), &cluster.state).await?;
         write_secret(&node.config.identity_file, &identity.to_json())?;

@@ -16,9 +16,12 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+
+use crate::config::{NodeConfigError, PublicListenerConfig};
 
 /// A key or certificate could not be created or used.
 #[derive(Debug, thiserror::Error)]
@@ -44,8 +47,13 @@ pub(crate) fn generate_authority(name: String) -> Result<CertificateAuthority, C
 /// Generates the successor of the authority `first_name` for the removed nodes of `state`.
 pub fn generate_later_authority(first_name: &str, state: &ControlState) -> Result<ApiAuthority, CertificateError> {
     let removed_node_count = state.nodes.iter().filter(|node| node.status == NodeStatus::Removed).count();
-    // All successors have one name, so that their cross-certificates do not count towards a path's length.
-    let name = state.access.later_authorities.last().map_or_else(|| format!("{first_name} 2"), |it| it.name.clone());
+    // All later authorities share one name, so their cross-certificates do not count towards the length of a
+    // certification path.
+    let name = state
+        .access
+        .later_authorities
+        .last()
+        .map_or_else(|| format!("{first_name} 2"), |authority| authority.name.clone());
     let CertificateAuthority { name, certificate, private_key } = generate_authority(name)?;
     Ok(ApiAuthority { name, certificate, private_key: private_key.expose_text().to_owned(), removed_node_count })
 }
@@ -108,6 +116,28 @@ pub fn issue_certificate(membership: &Membership, hosts: Vec<String>) -> Result<
     }
     chain.extend(direct_certificates);
     Ok(CertifiedKey::from_der(chain, PrivateKeyDer::Pkcs8(key.serialize_der().into()), &default_provider())?)
+}
+
+/// Reads the operator's certificate, and checks that its key belongs to it.
+pub fn load_public_certificate(config: &PublicListenerConfig) -> Result<CertifiedKey, NodeConfigError> {
+    type Error = Box<dyn std::error::Error>;
+    let read_chain = || -> Result<Vec<CertificateDer<'static>>, Error> {
+        let text = std::fs::read_to_string(&config.certificate_file)?;
+        let chain: Vec<_> =
+            CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes()).collect::<Result<_, _>>()?;
+        Ok(Some(chain).filter(|chain| !chain.is_empty()).ok_or("it has no PEM certificate")?)
+    };
+    let read_key = |chain| -> Result<CertifiedKey, Error> {
+        let text = cbb_api::read_secret_file(&config.key_file)?;
+        let key = PrivateKeyDer::from_pem_slice(text.trim_start_matches('\u{feff}').as_bytes())
+            .map_err(|error| format!("expected an unencrypted PEM private key: {error}"))?;
+        Ok(CertifiedKey::from_der(chain, key, &default_provider())?)
+    };
+    let describe =
+        |key, path: &std::path::Path, error| NodeConfigError::for_key(key, format!("{}: {error}", path.display()));
+    let chain =
+        read_chain().map_err(|error| describe("http.public.certificate_file", &config.certificate_file, error))?;
+    read_key(chain).map_err(|error| describe("http.public.key_file", &config.key_file, error))
 }
 
 /// The certificate that new connections get.

@@ -31,9 +31,27 @@ impl TokenSecret {
         lifetime_seconds: u64,
     ) -> (Self, AccessToken) {
         let secret = Self(Hash(platform.generate_random()));
+        let token = secret.create_token(platform, name, grant, created_by, lifetime_seconds);
+        (secret, token)
+    }
+
+    /// Derives the secret of the token `name` from `seed`.
+    pub(crate) fn derive(seed: &Hash, name: &str) -> Self {
+        Self(sha256(&[b"cbb derived token v1\0", &seed.0, name.as_bytes()]))
+    }
+
+    /// Returns the record of a token with this secret that is valid for `lifetime_seconds` from now.
+    pub(crate) fn create_token(
+        &self,
+        platform: &Platform,
+        name: &str,
+        grant: Grant,
+        created_by: &str,
+        lifetime_seconds: u64,
+    ) -> AccessToken {
         let created_at = platform.clock.get_wall_time();
-        let token = AccessToken {
-            digest: secret.compute_digest(),
+        AccessToken {
+            digest: self.compute_digest(),
             name: name.to_owned(),
             grant,
             created_by: created_by.to_owned(),
@@ -42,8 +60,7 @@ impl TokenSecret {
                 .saturating_add_unsigned(lifetime_seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64)),
             revoked_at: None,
             used_by: None,
-        };
-        (secret, token)
+        }
     }
 
     pub fn compute_digest(&self) -> Hash {

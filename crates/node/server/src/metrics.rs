@@ -128,6 +128,9 @@ fn add_node_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_log_attestation_failures", "Failed requests to witnesses and timestamp authorities.", log.attestation_failure_count.load(Relaxed));
     metrics.add_gauge("cbb_log_failing_attesters", "Witnesses and timestamp authorities that attest nothing; only the leader counts them.", node.transparency.list_attestation_failures().len() as f64);
     metrics.add_gauge("cbb_control_rolled_back", "Whether the history of the control state has an open gap.", node.control.get_state().find_open_gap().is_some().into());
+    let mut failing_jobs = std::collections::BTreeMap::from([("any", 0.0)]);
+    node.platform.jobs.list_problems().iter().flat_map(|problem| [problem.name, "any"]).for_each(|name| *failing_jobs.entry(name).or_default() += 1.0);
+    metrics.add_family("cbb_failing_jobs", "Background jobs that keep failing or do not end.", "kind", failing_jobs.into_iter().map(|(name, count)| (name, Value::Gauge(count))));
     metrics.add_counter("cbb_panics", "Tasks that panicked.", process::get_panic_count());
     metrics.add_value("process_cpu_seconds", "User and kernel CPU time.", Value::Counter(status.cpu_seconds));
     metrics.add_gauge("process_resident_memory_bytes", "Resident memory.", process::read_memory_bytes("VmRSS") as f64);
@@ -184,6 +187,10 @@ fn add_cluster_metrics(metrics: &mut Snapshot, status: &ClusterStatus) {
     let read_sites = |read: fn(&SiteStatus) -> f64| status.sites.iter().map(move |site| (&*site.name, Value::Gauge(read(site))));
     metrics.add_family("cbb_cluster_robots", "Robots in service.", "site", read_sites(|site| site.robot_count as f64));
     metrics.add_family("cbb_cluster_offline_robots", "Robots without a connection.", "site", read_sites(|site| site.offline_robot_count as f64));
+    metrics.add_family("cbb_cluster_stalled_robots", "Connected robots of which nothing is saved.", "site", read_sites(|site| site.stalled_robot_count as f64));
+    let read_latencies = |read: fn(&SiteStatus) -> Option<f64>| status.sites.iter().filter_map(move |site| Some((&*site.name, Value::Gauge(read(site)?))));
+    metrics.add_family("cbb_cluster_median_acknowledgement_seconds", "From a seal to its acknowledgement, as the median robot measures it.", "site", read_latencies(|site| site.median_acknowledgement_seconds));
+    metrics.add_family("cbb_cluster_max_acknowledgement_seconds", "From a seal to its acknowledgement, as the slowest robot measures it.", "site", read_latencies(|site| site.max_acknowledgement_seconds));
     metrics.add_family("cbb_cluster_backlog_bytes", "What connected robots have yet to upload.", "site", read_sites(|site| site.backlog_bytes as f64));
     metrics.add_family("cbb_cluster_findings", "Recorded findings.", "kind", status.findings.iter().map(|(kind, count)| (&**kind, Value::Gauge(*count as f64))));
     let checkpoint_age = status.checkpoint_age_seconds.unwrap_or(f64::INFINITY);

@@ -4,10 +4,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use cbb_api::window::format_time;
+use cbb_control_state::{ControlState, NodeStatus};
+use cbb_format::{Hash, NodeId, PublicKey};
 use cbb_platform::{Platform, WorkClass};
 use serde::{Deserialize, Serialize};
-
-use crate::revocations::Credential;
 
 const FILE_NAME: &str = "revocations.json";
 
@@ -51,5 +52,31 @@ impl RevocationFile {
         let (file_system, path) = (self.platform.file_system.clone(), self.path.clone());
         let write = move || file_system.replace_file(&path, &serde_json::to_vec(&record)?);
         self.platform.run_blocking(WorkClass::Disk, write).await
+    }
+}
+
+/// A credential that the control state can revoke.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Credential {
+    /// The digest of a token.
+    Token(Hash),
+    NodeKey(NodeId, PublicKey),
+}
+
+impl Credential {
+    /// Returns a description of the credential's revocation, if `state` has one.
+    pub fn find_revocation(self, state: &ControlState) -> Option<String> {
+        match self {
+            Self::Token(digest) => {
+                let revoked_at = state.access.tokens.get(&digest)?.revoked_at?;
+                Some(format!("the token was revoked at {}", format_time(revoked_at)))
+            }
+            Self::NodeKey(id, public_key) => {
+                let node = state.nodes.get(id)?;
+                let is_replaced = node.former_keys.iter().any(|key| key.public_key == public_key);
+                (is_replaced || node.status == NodeStatus::Removed)
+                    .then(|| format!("node {} has been removed, or has replaced this key", node.name))
+            }
+        }
     }
 }

@@ -8,10 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_api::window::format_time;
 use cbb_consensus::Control;
-use cbb_control_state::{ControlState, NodeStatus};
-use cbb_format::{Hash, NodeId, PublicKey};
+use cbb_format::Hash;
 use cbb_platform::{Clock, Platform, TaskGroup};
 use cbb_protocol::{Mesh, Rpc, TrafficClass};
 use cbb_replica::NodeClock;
@@ -23,6 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::NodeConfig;
+pub use crate::revocation_file::Credential;
 use crate::revocation_file::{RevocationFile, RevocationRecord};
 
 /// How long a request waits for a majority.
@@ -38,32 +37,6 @@ const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SAVES_PER_ISOLATION_LIMIT: u32 = 1440;
 /// How long a refusal waits for its revocation to be saved.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A credential that the control state can revoke.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Credential {
-    /// The digest of a token.
-    Token(Hash),
-    NodeKey(NodeId, PublicKey),
-}
-
-impl Credential {
-    /// Returns a description of the credential's revocation, if `state` has one.
-    pub fn find_revocation(self, state: &ControlState) -> Option<String> {
-        match self {
-            Self::Token(digest) => {
-                let revoked_at = state.access.tokens.get(&digest)?.revoked_at?;
-                Some(format!("the token was revoked at {}", format_time(revoked_at)))
-            }
-            Self::NodeKey(id, public_key) => {
-                let node = state.nodes.get(id)?;
-                let is_replaced = node.former_keys.iter().any(|key| key.public_key == public_key);
-                (is_replaced || node.status == NodeStatus::Removed)
-                    .then(|| format!("node {} has been removed, or has replaced this key", node.name))
-            }
-        }
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 struct GetRevocation(Credential);
@@ -152,7 +125,13 @@ impl RevocationCheck {
         let save_interval =
             Duration::from_secs(config.http.limits.isolation_s.get().into()) / SAVES_PER_ISOLATION_LIMIT;
         tasks.spawn(check.clone().track_leader());
-        tasks.spawn(check.clone().save_records(file, save_interval.max(LEADER_POLL_INTERVAL), receiver));
+        tasks.spawn(check.clone().track_outage());
+        tasks.spawn(check.clone().save_records(
+            file,
+            platform.jobs.register("revocations", "saving the reported revocations has failed"),
+            save_interval.max(LEADER_POLL_INTERVAL),
+            receiver,
+        ));
         check
     }
 
@@ -172,6 +151,18 @@ impl RevocationCheck {
         }
     }
 
+    /// Keeps `outage_seen_at` current while there is no leader. A request cannot do that if its client gives up earlier.
+    async fn track_outage(self: Arc<Self>) {
+        loop {
+            sleep(LEADER_POLL_INTERVAL).await;
+            if self.get_isolation_time().is_some() {
+                let (majority, answers) = self.ask_voters(Credential::Token(Hash::ZERO), |answer| answer.has_caught_up);
+                let result = timeout(MAJORITY_TIMEOUT, answers.take(majority).count()).await;
+                *self.outage_seen_at.lock() = result.is_err().then(Instant::now);
+            }
+        }
+    }
+
     /// Returns a future that ends after the next attempt to save the present record.
     fn request_save(&self) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
@@ -182,6 +173,7 @@ impl RevocationCheck {
     async fn save_records(
         self: Arc<Self>,
         file: RevocationFile,
+        job: cbb_platform::JobHandle,
         interval: Duration,
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
     ) {
@@ -196,7 +188,7 @@ impl RevocationCheck {
                 reported,
                 passed_time: self.get_passed_time(),
             };
-            if let Err(error) = file.write_record(record).await {
+            if let Err(error) = job.run(file.write_record(record)).await {
                 tracing::warn!(%error, "cannot save the reported revocations");
             }
         }
@@ -230,8 +222,9 @@ impl RevocationCheck {
         let (state, voters) = (self.control.get_state(), self.control.get_status().voters);
         let nodes = state.nodes.iter_members().map(|node| node.id).filter(|node| !voters.contains(node));
         let calls = nodes.map(|node| self.mesh.call(node, &GetRevocation(credential), MAJORITY_TIMEOUT));
-        let revocations = FuturesUnordered::from_iter(calls)
-            .filter_map(|it| std::future::ready(it.ok().flatten().and_then(|it| it.revocation)));
+        let revocations = FuturesUnordered::from_iter(calls).filter_map(|other_answer| {
+            std::future::ready(other_answer.ok().flatten().and_then(|answer| answer.revocation))
+        });
         revocations.chain(futures::stream::pending()).next().await.expect("the stream has no end")
     }
 

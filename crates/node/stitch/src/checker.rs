@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 
 use crate::messages::{CheckCitations, CitedEntry, Comparison};
 use crate::pending::{Arrival, Row, Target};
-use crate::stitcher::Shared;
+use crate::shared::StitcherState;
 
 /// The most exceptions of one citing stream that one round decodes. The rest stay pending.
 const MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND: usize = 64;
@@ -48,13 +48,13 @@ impl Run {
 
 /// The checks of one round.
 pub(crate) struct CitationChecker<'a> {
-    shared: &'a Shared,
+    shared: &'a StitcherState,
     /// The exceptions of this round, by the index of the citing stream.
     exception_counts: BTreeMap<u32, usize>,
 }
 
 impl<'a> CitationChecker<'a> {
-    pub(crate) fn new(shared: &'a Shared) -> Self {
+    pub(crate) fn new(shared: &'a StitcherState) -> Self {
         Self { shared, exception_counts: BTreeMap::new() }
     }
 

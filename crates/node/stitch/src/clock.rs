@@ -29,7 +29,8 @@ impl ClockMonitor {
         }
 
         let reference = self.reference.replace(summary.clone());
-        let reference = reference.filter(|it| it.last.boot == boot && it.range.sequences.last < sequences.first);
+        let reference = reference
+            .filter(|reference| reference.last.boot == boot && reference.range.sequences.last < sequences.first);
         // A wall clock decides nothing unless its boot has ended without an anchor.
         let is_relevant = |cause: &AnomalyCause| *cause != AnomalyCause::WallClock || (is_unanchored && ends_boot);
         let mut anomalies = find_clock_anomalies(reference.iter().chain([summary]), policy).into_iter();

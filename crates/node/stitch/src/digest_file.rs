@@ -2,7 +2,7 @@
 //!
 //! Returning robots upload at different speeds, so each round's citations are scattered over all of
 //! the backlog that has arrived. Their digests are too many for memory, and in the store each would
-//! cost a direct read (`journal/stitching.md`). Nothing here is checked or synced: a digest that is
+//! cost a direct read (`journal/decisions/stitching.md`). Nothing here is checked or synced: a digest that is
 //! lost or damaged is only looked up in the store.
 
 use std::collections::BTreeMap;

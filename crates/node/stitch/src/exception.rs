@@ -3,14 +3,16 @@
 use std::sync::atomic::Ordering;
 
 use cbb_control_state::{ControlState, Robot};
-use cbb_format::{Citation, Finding, FindingKind, NodeId, SequenceRange, StreamKey};
+use cbb_format::{Citation, Finding, FindingKind, NodeId, RobotId, SequenceRange, StreamKey, Token};
 
 use crate::StitchError;
 use crate::messages::{InspectTarget, Inspection};
 use crate::pending::Row;
-use crate::stitcher::{CALL_TIMEOUT, Shared};
+use crate::shared::{CALL_TIMEOUT, StitcherState};
 
-impl Shared {
+const MAX_RECENT_LOST_TOKENS: usize = 1024;
+
+impl StitcherState {
     /// Decodes both ends of the citation `row` of `source`, and durably reports what is wrong.
     /// `node` is the primary of `target`.
     pub(crate) async fn report_exception(
@@ -49,7 +51,15 @@ impl Shared {
                 let detail = format!(
                     "{citing} cites {cited}, which was not yet durable when that robot restarted at sequence {boot_sequence}"
                 );
-                (create_citation_finding(FindingKind::LostTail, detail), &self.counters.lost_tail_count)
+                self.report_lost_entry(
+                    &state,
+                    target.robot,
+                    token,
+                    create_citation_finding(FindingKind::LostTail, detail),
+                )
+                .await?;
+                self.counters.lost_tail_count.fetch_add(1, Ordering::Relaxed);
+                return Ok(());
             }
             Inspection::Contradicted { seal: Some(seal) } if is_signed_by(&citation, cited_robot) => {
                 let detail =
@@ -79,6 +89,30 @@ impl Shared {
         Ok(())
     }
 
+    /// Reports `finding` unless one names the entry of `token` already. Every robot that heard a crashed one cites its
+    /// last entries, and may go on citing them.
+    async fn report_lost_entry(
+        &self,
+        state: &ControlState,
+        cited_robot: RobotId,
+        token: Token,
+        finding: Finding,
+    ) -> Result<(), StitchError> {
+        if is_reported_as_lost(state, cited_robot, &token) {
+            return Ok(());
+        }
+        {
+            let mut tokens = self.recent_lost_tokens.lock();
+            if tokens.contains(&token) {
+                return Ok(());
+            }
+            tokens.truncate(MAX_RECENT_LOST_TOKENS - 1);
+            tokens.push_front(token);
+        }
+        let result = self.report_new_finding(state, finding).await;
+        result.inspect_err(|_| self.recent_lost_tokens.lock().retain(|other| *other != token))
+    }
+
     async fn read_citation(&self, source: &StreamKey, row: Row) -> Result<Citation, StitchError> {
         let sequence = row.source_sequence;
         let segments = self.decode_segments(source, SequenceRange::new(sequence, sequence)).await?;
@@ -86,7 +120,10 @@ impl Shared {
             segments.iter().map(|(segment, decoded)| decoded.get_entry((sequence - segment.sequences.first) as usize));
         let is_row = |citation: &&Citation| citation.token.compute_digest(self.digest_secret) == row.token_digest;
         // An entry can hold one token twice; the signed copy proves more.
-        let citation = entries.flat_map(|entry| entry.citations).filter(is_row).max_by_key(|it| it.signature.is_some());
+        let citation = entries
+            .flat_map(|entry| entry.citations)
+            .filter(is_row)
+            .max_by_key(|citation| citation.signature.is_some());
         citation
             .copied()
             .ok_or_else(|| StitchError::Unavailable(format!("the citing entry {sequence} is not held here")))
@@ -106,6 +143,13 @@ impl Shared {
         }
         Ok(())
     }
+}
+
+/// Returns whether a `lost_tail` finding names the entry of `cited_robot` that `token` cites.
+fn is_reported_as_lost(state: &ControlState, cited_robot: RobotId, token: &Token) -> bool {
+    let findings = state.findings.iter_robot(cited_robot).map(|record| &record.finding);
+    let mut findings = findings.filter(|finding| finding.kind == FindingKind::LostTail);
+    findings.any(|finding| Citation::from_bytes(&finding.evidence).is_ok_and(|citation| citation.token == *token))
 }
 
 fn is_signed_by(citation: &Citation, robot: &Robot) -> bool {

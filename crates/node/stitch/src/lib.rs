@@ -13,11 +13,13 @@ mod exception;
 mod messages;
 mod pending;
 mod progress;
+mod shared;
 mod stitcher;
 mod target;
 mod worker;
 
-pub use stitcher::{Stitcher, StitcherOptions, StitcherStatus, Verdicts};
+pub use shared::StitcherOptions;
+pub use stitcher::{Stitcher, StitcherStatus, Verdicts};
 
 /// Why a step of the stitcher failed. The step is repeated later.
 #[derive(Debug, thiserror::Error)]

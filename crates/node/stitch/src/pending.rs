@@ -386,8 +386,9 @@ mod tests {
         }
         assert_eq!(pending.count_rows(), 30_000);
         for chain in 0..3 {
-            let list_rows =
-                |sequences: std::ops::Range<u64>| sequences.map(|it| create_row(chain, it)).collect::<Vec<_>>();
+            let list_rows = |sequences: std::ops::Range<u64>| {
+                sequences.map(|sequence| create_row(chain, sequence)).collect::<Vec<_>>()
+            };
             assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 3999), 1), list_rows(0..4000));
             assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 3999), 1), []);
             assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 20_000), 1), list_rows(4000..10_000));

@@ -202,7 +202,8 @@ mod tests {
         source.remove_pending(1000);
         source.remove_exception(2000);
         let list_flags = |progress: &Progress| {
-            [0, 1000, 2000, 3000, 4999, 5000].map(|it| progress.get(&stream).unwrap().get_confirmed().contains(it))
+            [0, 1000, 2000, 3000, 4999, 5000]
+                .map(|sequence| progress.get(&stream).unwrap().get_confirmed().contains(sequence))
         };
         let expected = [true, true, false, false, true, false];
         assert_eq!(list_flags(&progress), expected);

@@ -11,7 +11,7 @@ use crate::StitchError;
 use crate::digest_file::DigestFile;
 use crate::messages::{CheckCitations, CitedEntry, Comparison, Inspection};
 use crate::pending::Arrival;
-use crate::stitcher::Shared;
+use crate::shared::StitcherState;
 
 /// The metadata that one read returns.
 pub(crate) const METADATA_PAGE_BYTES: usize = 256 << 10;
@@ -26,7 +26,7 @@ pub(crate) fn is_tombstone(record: &RecordMetadata) -> bool {
     record.summary.flags.intersects(cbb_format::SummaryFlags::EXPIRED)
 }
 
-impl Shared {
+impl StitcherState {
     /// Compares the cited entries that have arrived. The comparison of each other one is `Unknown`.
     pub(crate) async fn check_citations(&self, request: CheckCitations) -> Vec<(Arrival, Vec<Comparison>)> {
         let arrivals: Vec<Arrival> = request.0.iter().map(|(stream, _)| self.get_arrival(stream)).collect();
@@ -96,7 +96,8 @@ impl Shared {
         let compare_with_cache = |(stream, cited): &(StreamKey, Vec<(u64, u32)>)| {
             let progress = self.progress.lock();
             let cache = progress.get(stream).map(|source| &source.digests);
-            let is_cached = |&(sequence, digest): &(u64, u32)| cache.and_then(|it| it.get(sequence)) == Some(digest);
+            let is_cached =
+                |&(sequence, digest): &(u64, u32)| cache.and_then(|cache| cache.get(sequence)) == Some(digest);
             cited.iter().map(|row| if is_cached(row) { Comparison::Equal } else { Comparison::Unknown }).collect()
         };
         let mut comparisons: Vec<Vec<Comparison>> = request.iter().map(compare_with_cache).collect();

@@ -21,7 +21,7 @@ use crate::StitchError;
 use crate::checker::{Candidate, CitationChecker, CitedChain, Run};
 use crate::clock::ClockMonitor;
 use crate::pending::{PendingCitations, Row, SPECULATION_BUDGET, Target};
-use crate::stitcher::{CALL_TIMEOUT, Shared, is_stitched};
+use crate::shared::{CALL_TIMEOUT, StitcherState, is_stitched};
 
 /// The pause after a round with little work.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,7 +44,7 @@ const BATCH_ROWS: usize = 1 << 16;
 const MAX_CONCURRENT_READS: usize = 8;
 
 struct Worker {
-    shared: Arc<Shared>,
+    shared: Arc<StitcherState>,
     pending: Arc<Mutex<PendingCitations>>,
     shards: Vec<ShardId>,
     /// A peer can replicate a robot's records before this node's registry has the robot.
@@ -58,10 +58,11 @@ struct Worker {
 }
 
 /// Runs until it is aborted.
-pub(crate) async fn run_worker(shared: Arc<Shared>) {
+pub(crate) async fn run_worker(shared: Arc<StitcherState>) {
     shared.load_checkpoint().await;
+    let job = shared.platform.jobs.register("stitching", "the check of citations has failed");
     loop {
-        let error = Worker::new(shared.clone()).run_rounds().await;
+        let error = Worker::new(shared.clone()).run_rounds(&job).await;
         tracing::warn!(%error, "lost the file of pending citations; examining their sources again");
         shared.progress.lock().forget_unsettled();
         tokio::time::sleep(CHECKPOINT_INTERVAL).await;
@@ -78,12 +79,12 @@ fn classify_prefix(state: &ControlState, prefix: u64) -> Target {
     find_stream(state, prefix).map_or(Target::Unregistered(prefix.to_be_bytes()[0]), |_| Target::Chain(prefix))
 }
 
-fn create_pending_table(Shared { platform, options, .. }: &Shared) -> PendingCitations {
+fn create_pending_table(StitcherState { platform, options, .. }: &StitcherState) -> PendingCitations {
     PendingCitations::new(platform.file_system.clone(), options.directory.clone(), options.max_buffered_citations)
 }
 
 impl Worker {
-    fn new(shared: Arc<Shared>) -> Self {
+    fn new(shared: Arc<StitcherState>) -> Self {
         Self {
             pending: Arc::new(Mutex::new(create_pending_table(&shared))),
             shared,
@@ -96,11 +97,13 @@ impl Worker {
     }
 
     /// Returns only if the pending citations cannot be written or read.
-    async fn run_rounds(mut self) -> io::Error {
+    async fn run_rounds(mut self, job: &cbb_platform::JobHandle) -> io::Error {
         let (mut checkpoint_time, mut checkpoint_revision) = (Instant::now(), 0);
+        let checkpoint_job =
+            self.shared.platform.jobs.register("stitching", "saving the stitcher's checkpoint has failed");
         loop {
             let start = Instant::now();
-            match self.run_round().await {
+            match job.run(self.run_round()).await {
                 Ok(interval) => tokio::time::sleep_until(start + interval).await,
                 Err(error) => return error,
             }
@@ -108,8 +111,10 @@ impl Worker {
             let revision = self.shared.progress.lock().revision;
             if checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL && revision != checkpoint_revision {
                 self.shared.exchange_checkpoints(&self.shards).await;
-                self.shared.save_checkpoint().await;
-                (checkpoint_time, checkpoint_revision) = (Instant::now(), revision);
+                if checkpoint_job.run(self.shared.save_checkpoint()).await.is_ok() {
+                    checkpoint_revision = revision;
+                }
+                checkpoint_time = Instant::now();
             }
         }
     }
@@ -341,7 +346,7 @@ fn take_decidable_runs(
     Ok((runs, candidates))
 }
 
-impl Shared {
+impl StitcherState {
     /// Appends the citations of unexamined entries to `rows`, newest range first, and returns
     /// whether the stream is done. The caller must queue `rows` even after an error.
     async fn examine_stream(
@@ -381,8 +386,12 @@ impl Shared {
                 }
                 let (clock, anomalies) = self.find_anomalies(status.key, &records, &policy);
                 // The branches of a fork have different clocks.
-                let is_forked =
-                    || self.store.list_streams(status.key.robot).iter().any(|it| it.key == status.key && it.is_forked);
+                let is_forked = || {
+                    self.store
+                        .list_streams(status.key.robot)
+                        .iter()
+                        .any(|stream| stream.key == status.key && stream.is_forked)
+                };
                 for finding in anomalies.into_iter().filter(|_| !is_forked()) {
                     self.report_new_finding(state, finding).await?;
                 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use cbb_format::{AnchorSummary, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp};
 
-use crate::index::{Node, Order, Search};
+use crate::search::{Node, Order, Search};
 use crate::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex};
 
 /// The most restarts that are read on one side of an entry, to date it.
@@ -31,15 +31,17 @@ impl StreamIndex<'_> {
                 self.find_anchor(SequenceRange::new(first, SequenceRange::ALL.last), Order::Ascending, time)
             };
             let adjacent = [find_before(range.first)?, find_after(range.last, Timestamp::MIN)?];
-            let inner = adjacent.map(|anchor| anchor.map(|it| it.sequence));
-            let first = inner[0].and_then(|it| it.checked_sub(1)).map(find_before).transpose()?.flatten();
-            let second = inner[1].map(|it| find_after(it + 1, Timestamp::MIN)).transpose()?.flatten();
+            let inner = adjacent.map(|anchor| anchor.map(|anchor| anchor.sequence));
+            let first = inner[0].and_then(|sequence| sequence.checked_sub(1)).map(find_before).transpose()?.flatten();
+            let second = inner[1].map(|sequence| find_after(sequence + 1, Timestamp::MIN)).transpose()?.flatten();
             // Offline runs repeat an earlier anchor, and only a new one checks their clock.
-            let time = adjacent.iter().flatten().map(|it| it.proven_earliest).max().unwrap_or(Timestamp::MIN);
-            let new =
-                second.filter(|it| it.proven_earliest <= time).map(|it| find_after(it.sequence, time)).transpose()?;
+            let time = adjacent.iter().flatten().map(|anchor| anchor.proven_earliest).max().unwrap_or(Timestamp::MIN);
+            let new = second
+                .filter(|anchor| anchor.proven_earliest <= time)
+                .map(|anchor| find_after(anchor.sequence, time))
+                .transpose()?;
             let [first, second, last] =
-                [first, second, new.flatten().or(second)].map(|anchor| anchor.map(|it| it.sequence));
+                [first, second, new.flatten().or(second)].map(|anchor| anchor.map(|anchor| anchor.sequence));
             let before = SequenceRange::new(first.unwrap_or(0), range.first);
             let after = SequenceRange::new(range.last, last.unwrap_or(SequenceRange::ALL.last));
             let boot_ends =
@@ -58,7 +60,7 @@ impl StreamIndex<'_> {
             // A first boot without an anchor is dated by the chain that its genesis entry names.
             let genesis = SequenceRange::new(0, 0);
             if inner[0].is_none()
-                && self.0.find(genesis, Order::Ascending, |_| true)?.is_some_and(|it| !is_tombstone(&it))
+                && self.0.find(genesis, Order::Ascending, |_| true)?.is_some_and(|block| !is_tombstone(&block))
             {
                 entries.push(genesis);
             }
@@ -67,7 +69,7 @@ impl StreamIndex<'_> {
             // Nor does an evaluation join salvaged or revoked entries across a hole.
             let needs_links = self.0.snapshot.is_forked || self.0.snapshot.stream.class != StreamClass::Sealed;
             let links = [before, SequenceRange::new(range.last, last.or(inner[1]).unwrap_or(range.last))];
-            entries.extend(links.into_iter().filter(|it| needs_links && it.get_count() <= MAX_LINKING_ENTRIES));
+            entries.extend(links.into_iter().filter(|link| needs_links && link.get_count() <= MAX_LINKING_ENTRIES));
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
         Ok(entries)
@@ -125,7 +127,8 @@ impl StreamIndex<'_> {
         let has_anchor = |node: &Node| node.get_times().latest_beacon > time;
         self.0.visit(sequences, order, has_anchor, |node| {
             let anchors = node.get_summary().anchors.iter().copied().filter(|_| !is_tombstone(&node));
-            let mut anchors = anchors.filter(|it| sequences.contains(it.sequence) && it.proven_earliest > time);
+            let mut anchors =
+                anchors.filter(|anchor| sequences.contains(anchor.sequence) && anchor.proven_earliest > time);
             found = if order == Order::Ascending { anchors.next() } else { anchors.next_back() };
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;

@@ -2,10 +2,9 @@
 //! followed by all their segments. So summaries and digests can be read without the segments.
 
 use bytes::{Bytes, BytesMut};
-use cbb_format::{FormatError, RecordMetadata, Segment, StoredRecord, Summary, SummaryFlags};
+use cbb_format::{ClockReading, FormatError, RecordMetadata, Segment, StoredRecord, Summary, SummaryFlags};
 use smallvec::{SmallVec, smallvec};
 
-use crate::range_clocks::can_precede;
 use crate::ranges::Layer;
 
 /// With a seal every 100 ms, a block spans at most about three seconds.
@@ -165,4 +164,9 @@ pub(crate) fn parse_records(bytes: &Bytes, metadata_length: usize) -> Result<Vec
             StoredRecord::from_parts(metadata, segments.split_to(length.min(segments.len())))
         })
         .collect()
+}
+
+/// Whether one chain can have an entry with the clocks `earlier` before one with `later`.
+pub(crate) fn can_precede(earlier: &ClockReading, later: &ClockReading) -> bool {
+    earlier.hlc < later.hlc && (earlier.boot, earlier.monotonic_time) <= (later.boot, later.monotonic_time)
 }

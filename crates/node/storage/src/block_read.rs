@@ -6,7 +6,7 @@ use cbb_format::{FormatError, RecordMetadata, StoredRecord, Summary};
 use crate::block::{parse_metadata, parse_records};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::Node;
+use crate::search::Node;
 
 /// The assumed ratio of a cold block's decoded size to its stored size.
 const COLD_EXPANSION_FACTOR: usize = 3;

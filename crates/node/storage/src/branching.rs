@@ -12,30 +12,14 @@ use cbb_format::{
 use cbb_platform::WorkClass;
 
 use crate::StoreError;
-use crate::index::{Entry, Search};
-use crate::range_clocks::find_disjoint_fork;
+use crate::clock_order::find_disjoint_fork;
+use crate::fork::Fork;
+use crate::index::Entry;
 use crate::ranges::{Branch, StreamRanges};
 use crate::reader::Reader;
+use crate::search::Search;
 use crate::streams::{Stream, StreamSlot};
 use crate::write_queue::{Priority, QueuedRecord, Tickets};
-
-/// Two records of one stream that imply different hashes for one entry.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Fork {
-    /// The lowest sequence number at which the two records differ. Each contains that entry, or
-    /// names it as the predecessor of its first. If one is a tombstone, it is their first common entry.
-    /// If a hole separates them, it is the first entry of the lower record, whose clocks are later than the other's.
-    pub sequence: u64,
-    pub held: StoredRecord,
-    pub inserted: StoredRecord,
-}
-
-impl Fork {
-    /// Whether both records have their seals. A tombstone is only the recorder's statement.
-    pub fn is_signed(&self) -> bool {
-        !self.held.is_tombstone() && !self.inserted.is_tombstone()
-    }
-}
 
 /// How a record relates to a held range that it touches. Over several ranges, the greatest holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,8 +150,8 @@ pub(crate) fn choose_branch(
     Ok(Decision { branch, is_duplicate, conflict: conflict.filter(|_| starts_range) })
 }
 
-/// Returns the hashes that `record` implies: its predecessor's and those of its entries. A
-/// tombstone has those of its ends.
+/// Returns the hashes that `record` implies, by sequence: the hash of its predecessor and the hash of each entry. A
+/// tombstone implies only the hashes at its two ends.
 pub(crate) async fn compute_hashes(reader: &Reader, record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
     let (bytes, range) = (record.segment.clone(), record.get_summary().range);
     let previous = range.sequences.first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
@@ -269,6 +253,10 @@ async fn read_accepted_hash(
     sequence: u64,
 ) -> Result<Option<Option<Hash>>, StoreError> {
     let mut hash = read_held_hash(reader, stream, branch, sequence).await;
+    if hash == Ok(None) {
+        reader.tables.wait_for_live_records().await?;
+        hash = read_held_hash(reader, stream, branch, sequence).await;
+    }
     if hash == Ok(None) {
         reader.tables.wait_for_queued_records().await?;
         hash = read_held_hash(reader, stream, branch, sequence).await;

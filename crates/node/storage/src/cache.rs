@@ -1,4 +1,4 @@
-//! The node's configuration of `quick_cache` (`journal/caches.md`).
+//! The node's configuration of `quick_cache` (`journal/decisions/caches.md`).
 
 use std::hash::{BuildHasherDefault, DefaultHasher, Hash};
 

@@ -18,21 +18,6 @@ impl StreamIndex<'_> {
         Ok(block.filter(|block| !block.flags.intersects(SummaryFlags::EXPIRED)))
     }
 
-    /// Like [`Self::find_last_source_list`], and returns the entries of the record with the list if that is readable.
-    pub fn find_source_list_record(&self, sequence: u64, boot: u32) -> Result<Option<SequenceRange>, SearchInterrupt> {
-        let mut end = sequence;
-        // The first block can have its lists only after `sequence`.
-        while let Some(block) = self.find_last_source_list(end, boot)? {
-            let records = self.split_block(&block).unwrap_or_else(|| vec![Summary::clone(&block)]);
-            let is_earlier_list = |it: &&Summary| it.range.sequences.first < sequence && has_source_list(it, boot);
-            if let Some(record) = records.iter().rfind(is_earlier_list) {
-                return Ok(Some(record.range.sequences));
-            }
-            end = block.range.sequences.first;
-        }
-        Ok(None)
-    }
-
     /// Runs a [`ClosingSearch`] from the bracket of `narrowed`, which is for `summaries` of an unforked stream.
     /// With `splits_blocks`, the result has single records where those are readable.
     pub fn find_closing(
@@ -55,7 +40,11 @@ impl StreamIndex<'_> {
         {
             let records = splits_blocks.then(|| self.split_block(&block)).flatten();
             // The block is ignored if its records have reached its end.
-            records.into_iter().flatten().chain([Summary::clone(&block)]).for_each(|it| search.add_summary(it));
+            records
+                .into_iter()
+                .flatten()
+                .chain([Summary::clone(&block)])
+                .for_each(|summary| search.add_summary(summary));
         }
         Ok(search.finish())
     }
@@ -70,7 +59,9 @@ impl StreamIndex<'_> {
         // One part in a thousand exceeds the drift bound.
         let end = window.to.saturating_add_unsigned(watermark::MAX_LAG_NS + watermark::MAX_LAG_NS / 1000);
         let mut ranges = Vec::new();
-        for SequenceRange { first, last } in self.find_proven_ranges(window.to, end)?.iter().map(|it| it.sequences) {
+        for SequenceRange { first, last } in
+            self.find_proven_ranges(window.to, end)?.iter().map(|range| range.sequences)
+        {
             let next = self.find_first_block(SequenceRange::new(last + 1, u64::MAX), has_watermark)?;
             let held = self.find_last_block(SequenceRange::new(first, last), |_| true)?;
             ranges.extend(next.or(held).map(|block| SequenceRange::new(first, block.range.sequences.last)));

@@ -31,7 +31,7 @@ pub struct StoreConfig {
     /// The average read rate of the background scrubber. Zero disables it.
     pub scrub_bytes_per_second: u64,
     /// Whether data files bypass the page cache. Turn it off only for a file system without
-    /// `O_DIRECT`: buffered writes cost a node about 12% more CPU (`journal/direct-writes.md`).
+    /// `O_DIRECT`: buffered writes cost a node about 12% more CPU (`journal/decisions/direct-writes.md`).
     pub use_direct_io: bool,
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cbb_format::{RecordMetadata, SequenceRange, Summary};
 
-use crate::index::Node;
+use crate::search::Node;
 use crate::{SearchInterrupt, StreamIndex};
 
 /// The outcome for one cited digest. Of the outcomes in several blocks, the greatest holds.

@@ -1,7 +1,7 @@
 //! Turns closed logs into indexed tables.
 //!
 //! Normally the records of a write-ahead log are written again, grouped by stream, so that a block is one read. A
-//! disk that cannot take the second write keeps the log as the data file (`journal/live-writes.md`).
+//! disk that cannot take the second write keeps the log as the data file (`journal/decisions/live-writes.md`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,9 @@ use crate::StoreError;
 use crate::block::Block;
 use crate::catalog::UNREAD_BYTES_OFFSET;
 use crate::directory::{FileId, FileKind};
-use crate::index::{Entry, Node};
+use crate::disk::Disk;
+use crate::index::Entry;
+use crate::search::Node;
 use crate::table::{Table, TableWriter};
 use crate::tables::{CatalogUpdate, Files, OpenLog, Tables};
 
@@ -67,11 +69,34 @@ pub(crate) struct Flusher {
     rewrite_backoff: Mutex<RewriteBackoff>,
     /// A flushed log. Overwriting it needs no block allocation, so its syncs are cheaper.
     pub spare_log: Mutex<Option<FileId>>,
+    /// The logs up to this id are removed and not recycled. It is locked before `spare_log`.
+    purged_through: Mutex<Option<FileId>>,
 }
 
 impl Flusher {
     pub fn new(tables: Arc<Tables>) -> Arc<Self> {
-        Arc::new(Self { tables, rewrite_backoff: Mutex::default(), spare_log: Mutex::default() })
+        Arc::new(Self {
+            tables,
+            rewrite_backoff: Mutex::default(),
+            spare_log: Mutex::default(),
+            purged_through: Mutex::default(),
+        })
+    }
+
+    /// Flushes the open logs, and returns once no write-ahead log has a record from before the call.
+    pub async fn purge_logs(&self) -> Result<(), StoreError> {
+        let ids = {
+            let mut purged_through = self.purged_through.lock();
+            // A writer takes the spare only after its new log is among the open ones.
+            let spare = self.spare_log.lock().take();
+            let files = self.tables.files.borrow();
+            *purged_through = Some(files.last_file_id);
+            Vec::from_iter(files.open_logs.keys().copied().chain(spare))
+        };
+        self.tables.flush().await?;
+        let remove_logs = move |disk: &Disk| ids.iter().for_each(|id| disk.directory.remove_file(*id, FileKind::Log));
+        self.tables.disk.run_read(remove_logs).await;
+        Ok(())
     }
 
     /// Starts adding the closed log `id` to the catalog.
@@ -109,7 +134,10 @@ impl Flusher {
         let (disk, kind) = (&self.tables.disk, FileKind::Log);
         let remove_log = |id| disk.run_read(move |disk| disk.directory.remove_file(id, kind));
         disk.directory.close_file(id, kind);
-        let replaced = self.spare_log.lock().replace(id);
+        let replaced = match *self.purged_through.lock() {
+            Some(last_id) if id <= last_id => Some(id),
+            _ => self.spare_log.lock().replace(id),
+        };
         if let Some(spare) = replaced {
             remove_log(spare).await;
         }

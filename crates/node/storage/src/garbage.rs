@@ -10,12 +10,13 @@ use tokio::time::Instant;
 use crate::StoreError;
 use crate::block::Block;
 use crate::catalog::Manifest;
-use crate::cold::{HotCopy, list_hot_copies};
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
-use crate::index::{Entry, Node, Page, Search};
+use crate::hot_copies::{HotCopy, list_hot_copies};
+use crate::index::{Entry, Page};
 use crate::reader::Reader;
 use crate::reread::{reread_damage, run_rereader};
+use crate::search::{Node, Search};
 use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 
@@ -265,6 +266,7 @@ pub(crate) async fn run_garbage_collector(reader: Reader) {
     reader.disk.tasks.spawn(run_rereader(reader.clone()));
     reader.disk.tasks.spawn(follow_imports(reader.clone()));
     let (mut deadlines, mut file_ids) = (BTreeMap::<FileId, Instant>::new(), Vec::<FileId>::new());
+    let job = reader.disk.platform.jobs.register("garbage_collection", "garbage collection has failed");
     while reader.disk.check_failure().is_ok() {
         tokio::time::sleep(MAINTENANCE_INTERVAL * 5).await;
         let is_space_low =
@@ -274,11 +276,14 @@ pub(crate) async fn run_garbage_collector(reader: Reader) {
             let deadline = previous_deadlines.get(&id).copied().unwrap_or_else(|| Instant::now() + REWRITE_DELAY);
             deadlines.insert(id, deadline);
             if (needed_bytes == 0 || is_space_low || Instant::now() >= deadline)
-                && let Err(error) = rewrite_file(&reader, id, &[]).await
+                && let Err(error) = job.run(rewrite_file(&reader, id, &[])).await
             {
                 tracing::warn!(%error, "cannot collect garbage");
                 break;
             }
+        }
+        if deadlines.is_empty() {
+            job.clear_failure();
         }
         let catalog = reader.tables.streams.get_catalog();
         let previous_ids = std::mem::replace(&mut file_ids, catalog.manifest.files.keys().copied().collect());

@@ -26,18 +26,37 @@ pub enum InsertOutcome {
     Fork(Box<Fork>),
 }
 
-/// Adds `record` to `queued` unless it is a duplicate. Sets `awaits_original` if its entries are still in a queue.
+/// Accepted entries that a record duplicates.
+type Original = (StreamKey, Branch, SequenceRange);
+
+/// Waits until `originals` are durable.
+async fn wait_for_originals(tables: &Tables, originals: &[Original]) -> Result<(), StoreError> {
+    let is_durable = |(stream, branch, sequences): &Original| {
+        tables.streams.get_durable_ranges(stream).covers(Layer::original(*branch), *sequences)
+    };
+    if !originals.iter().all(is_durable) {
+        tables.wait_for_live_records().await?;
+    }
+    if !originals.iter().all(is_durable) {
+        tables.wait_for_queued_records().await?;
+    }
+    Ok(())
+}
+
+/// Adds `record` to `queued` unless it is a duplicate. Adds its entries to `queued_originals` if they are still in a queue.
 #[inline]
 fn apply_decision(
     (slot, stream): (StreamSlot, &mut Stream),
     record: StoredRecord,
     decision: Decision,
     queued: &mut Vec<QueuedRecord>,
-    awaits_original: &mut bool,
+    queued_originals: &mut Vec<Original>,
 ) -> InsertOutcome {
     let range = record.get_summary().range;
     if decision.is_duplicate {
-        *awaits_original |= !stream.durable.covers(Layer::original(decision.branch), range.sequences);
+        if !stream.durable.covers(Layer::original(decision.branch), range.sequences) {
+            queued_originals.push((record.get_summary().stream, decision.branch, range.sequences));
+        }
         return InsertOutcome::Duplicate;
     }
     stream.accept(decision.branch, range);
@@ -93,8 +112,8 @@ pub(crate) fn insert_records(
     let tables = reader.tables.clone();
     let submission = admit_insert(&tables, priority).map(|()| {
         // The records that cannot be decided from memory, with their indexes in the insert.
-        let (mut deferred, mut awaits_original, mut duplicates) = (Vec::new(), false, Vec::new());
-        let (outcomes, mut tickets) = tables.queues.submit(priority, |queued| {
+        let (mut deferred, mut queued_originals, mut duplicates) = (Vec::new(), Vec::new(), Vec::new());
+        let (outcomes, tickets) = tables.queues.submit(priority, |queued| {
             queued.reserve_exact(records.len());
             Vec::from_iter(records.into_iter().enumerate().map(|(index, record)| {
                 let (key, range) = (record.get_summary().stream, record.get_summary().range);
@@ -102,7 +121,7 @@ pub(crate) fn insert_records(
                     match choose_branch(&stream.accepted, &range, &InteriorComparisons::default()) {
                         Ok(decision) if decision.conflict.is_none() => {
                             duplicates.extend(decision.is_duplicate.then_some((key, decision.branch, range.sequences)));
-                            Ok(apply_decision((slot, stream), record, decision, queued, &mut awaits_original))
+                            Ok(apply_decision((slot, stream), record, decision, queued, &mut queued_originals))
                         }
                         _ => {
                             deferred.push((index, record));
@@ -112,9 +131,6 @@ pub(crate) fn insert_records(
                 })
             }))
         });
-        if awaits_original {
-            tickets = tables.queues.get_all_tickets();
-        }
         let deferred = (!deferred.is_empty()).then(|| {
             let byte_count = deferred.iter().map(|(_, record)| record.get_length() as u64).sum();
             let insert = insert_deferred(DeferredInsert::new(reader.clone(), priority, byte_count), deferred);
@@ -123,10 +139,10 @@ pub(crate) fn insert_records(
         });
         duplicates.retain(|(key, _, sequences)| reader.get_archived_sequences(key).overlaps(*sequences));
         let archived = (!duplicates.is_empty()).then(|| Box::pin(confirm_archived(reader.clone(), duplicates)));
-        (outcomes, tickets, deferred, archived)
+        (outcomes, tickets, queued_originals, deferred, archived)
     });
     async move {
-        let (mut outcomes, tickets, deferred, archived) = submission?;
+        let (mut outcomes, tickets, queued_originals, deferred, archived) = submission?;
         if let Some(deferred) = deferred {
             for (index, outcome) in deferred.await? {
                 outcomes[index] = outcome;
@@ -137,16 +153,14 @@ pub(crate) fn insert_records(
         }
         let duplicate_count = outcomes.iter().filter(|outcome| **outcome == Ok(InsertOutcome::Duplicate)).count();
         tables.disk.counters.duplicate_records.add(duplicate_count as u64);
+        wait_for_originals(&tables, &queued_originals).await?;
         tables.queues.wait_for_tickets(&tables.disk, tickets).await?;
         Ok(outcomes)
     }
 }
 
 /// Fails if an extent that makes records `duplicates` by its end hash is destroyed, so that they are sent again.
-async fn confirm_archived(
-    reader: Reader,
-    duplicates: Vec<(StreamKey, Branch, SequenceRange)>,
-) -> Result<(), StoreError> {
+async fn confirm_archived(reader: Reader, duplicates: Vec<Original>) -> Result<(), StoreError> {
     for (stream, branch, sequences) in duplicates {
         let before = SequenceSet::from_iter([sequences]).intersect(&reader.get_archived_sequences(&stream));
         // An outage of the archive shows no loss, and must not stop uploads.
@@ -168,14 +182,12 @@ async fn compare_and_queue(
     record: StoredRecord,
     priority: Priority,
 ) -> Result<(InsertOutcome, Tickets), StoreError> {
-    let mut awaits_original = false;
+    let mut queued_originals = Vec::new();
     let decision = decide_branch(reader, Candidate::Record(&record), priority, |slot, stream, decision, queued| {
-        (apply_decision((slot, stream), record.clone(), decision, queued, &mut awaits_original), decision)
+        (apply_decision((slot, stream), record.clone(), decision, queued, &mut queued_originals), decision)
     });
-    let ((outcome, Decision { branch, conflict, .. }), mut tickets) = decision.await?;
-    if awaits_original {
-        tickets = reader.tables.queues.get_all_tickets();
-    }
+    let ((outcome, Decision { branch, conflict, .. }), tickets) = decision.await?;
+    wait_for_originals(&reader.tables, &queued_originals).await?;
     let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
     if outcome == InsertOutcome::Duplicate && reader.get_archived_sequences(&stream).overlaps(sequences) {
         confirm_archived(reader.clone(), vec![(stream, branch, sequences)]).await?;

@@ -2,8 +2,8 @@
 
 use cbb_format::{SequenceRange, StreamKey, Summary, Timestamp};
 
-use crate::index::{Node, Order};
 use crate::ranges::Branch;
+use crate::search::{Node, Order};
 use crate::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex};
 
 /// The part of one branch outside which every entry is proven to be outside a window: from the

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_format::ChainRange;
+use cbb_format::{ChainRange, Timestamp};
 use cbb_platform::EventLoopKind;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -25,7 +25,7 @@ const FULL_BLOCKS_AGE: Duration = Duration::from_millis(6200);
 /// A bulk record of this size starts a block. The index has only a block's last seal, and the transparency
 /// log needs that of every such record.
 const MIN_SEPARATE_RECORD_BYTES: usize = 24 << 10;
-/// A live commit that takes this long is logged.
+/// A live commit that takes this long is logged, and makes queries prefer other replicas.
 const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(150);
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -178,19 +178,30 @@ impl LogWriter {
         let mut batch = std::mem::take(&mut self.batch);
         let byte_count = channel.queue.lock().take_frame(&mut batch) as u64;
         let record_count = batch.len() as u64;
-        let ranges = if self.writer_index == LIVE_WRITER { Vec::new() } else { join_blocks(&mut batch) };
+        let max_log_age = self.tables.disk.config.max_log_age;
+        let ranges = if self.writer_index == LIVE_WRITER { Vec::new() } else { join_blocks(&mut batch, max_log_age) };
         let (batch, offset) = (Arc::new(batch), log.length);
         let write_frame = || {
             let (batch, file, pool) = (batch.clone(), log.file.clone(), self.pool.clone());
             disk.try_write(move |_| {
-                let frame = encode_frame(file.id, offset, batch.iter().map(|it| &it.block), &mut pool.lock());
+                let frame = encode_frame(file.id, offset, batch.iter().map(|queued| &queued.block), &mut pool.lock());
                 file.write(&frame.bytes, offset)?;
                 file.sync()?;
                 Ok(frame)
             })
         };
         let started_at = Instant::now();
-        let frame = disk.retry_while_full(write_frame).await?;
+        let record_slowdowns = async {
+            loop {
+                tokio::time::sleep(SLOW_COMMIT_DURATION).await;
+                disk.platform.scheduler.record_slowdown();
+            }
+        };
+        let frame = tokio::select! {
+            biased;
+            result = disk.retry_while_full(write_frame) => result?,
+            never = record_slowdowns, if self.writer_index == LIVE_WRITER => never,
+        };
         let (wait_duration, write_duration) = (started_at - due_at, started_at.elapsed());
         log.length += frame.bytes.len() as u64;
         self.batch = Arc::into_inner(batch).expect("the finished job has dropped its reference");
@@ -237,12 +248,24 @@ impl LogWriter {
     }
 }
 
-/// Joins consecutive records, so that a run of small ones needs one index entry. Returns their ranges in the new order.
-fn join_blocks(batch: &mut Vec<QueuedRecord>) -> Vec<ChainRange> {
-    batch.sort_by_cached_key(|it| (it.block.summary.stream, it.block.layer, it.block.summary.range.sequences));
+/// Joins consecutive records, so that a run of small records needs only one index entry. Returns the ranges of the
+/// records in their new order.
+///
+/// A record expires with its block, so the receipts of a block span at most `max_log_age`. Those of a repair can span hours.
+fn join_blocks(batch: &mut Vec<QueuedRecord>, max_log_age: Duration) -> Vec<ChainRange> {
+    batch.sort_by_cached_key(|batch| {
+        (batch.block.summary.stream, batch.block.layer, batch.block.summary.range.sequences)
+    });
     let ranges = batch.iter().map(|record| record.block.summary.range).collect();
+    let mut earliest_receipt = Timestamp::MAX;
     batch.dedup_by(|next, record| {
-        next.block.length < MIN_SEPARATE_RECORD_BYTES && record.block.try_append(&mut next.block)
+        earliest_receipt = earliest_receipt.min(record.block.summary.received_at);
+        let span_ns = next.block.summary.received_at.saturating_sub(earliest_receipt);
+        let is_joined = next.block.length < MIN_SEPARATE_RECORD_BYTES
+            && i128::from(span_ns) <= max_log_age.as_nanos() as i128
+            && record.block.try_append(&mut next.block);
+        earliest_receipt = if is_joined { earliest_receipt } else { Timestamp::MAX };
+        is_joined
     });
     ranges
 }

@@ -5,7 +5,7 @@ use cbb_format::{
     ClockReading, DecodedSegment, Segment, SequenceRange, SequenceSet, StoredRecord, Summary, Timestamp, loss,
 };
 
-use crate::index::{Node, Order};
+use crate::search::{Node, Order};
 use crate::{SearchInterrupt, StreamIndex};
 
 /// A declared age is extended by one part in this many, which exceeds the drift bound.

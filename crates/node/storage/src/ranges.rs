@@ -152,9 +152,9 @@ impl StreamRanges {
     pub fn covers_all_branches(&self, generation: u32, sequences: SequenceRange) -> bool {
         let covers = |layer: Layer, part| self.covers(Layer { generation, ..layer }, part);
         self.0.iter().any(|(layer, _)| covers(*layer, sequences))
-            && self
-                .iter()
-                .all(|(layer, range)| range.sequences.intersect(&sequences).is_none_or(|it| covers(layer, it)))
+            && self.iter().all(|(layer, range)| {
+                range.sequences.intersect(&sequences).is_none_or(|overlap| covers(layer, overlap))
+            })
     }
 
     /// Whether higher generations cover `sequences` of `layer`.

@@ -11,9 +11,10 @@ use crate::StoreError;
 use crate::block_read::{RecordPart, decode_block, get_read_length};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, Node, Order, Search};
+use crate::index::Entry;
 use crate::ranges::Branch;
 use crate::reader::{MAX_ATTEMPTS, Reader, describe_exhausted_attempts};
+use crate::search::{Interrupt, Node, Order, Search};
 use crate::sparse_read::select_from_memory;
 
 /// The blocking jobs among which one read divides its blocks.
@@ -55,7 +56,8 @@ impl Disk {
         let jobs = nodes.chunks(nodes.len().div_ceil(MAX_JOBS_PER_READ).max(4)).map(|chunk| {
             let (chunk, selection) = (chunk.to_vec(), selection.clone());
             self.run_read(move |disk| {
-                let read = |node| match selection.as_ref().and_then(|it| disk.select_from_disk(node, it)) {
+                let read = |node| match selection.as_ref().and_then(|selection| disk.select_from_disk(node, selection))
+                {
                     Some(records) => Ok(records.iter().map(T::from_record).collect()),
                     None => disk.read_block(node),
                 };
@@ -108,7 +110,9 @@ impl Reader {
         max_bytes: usize,
     ) -> Result<RecordPage<T>, StoreError> {
         let shared_selection = selection.clone();
-        let is_selected = move |sequences| shared_selection.as_ref().is_none_or(|it| it.overlaps(sequences));
+        let is_selected = move |sequences| {
+            shared_selection.as_ref().is_none_or(|shared_selection| shared_selection.overlaps(sequences))
+        };
         let is_block_selected = is_selected.clone();
         let select = move |search: &mut Search<'_>| {
             let matches = |node: &Node| predicate(node) && is_block_selected(node.get_sequences());

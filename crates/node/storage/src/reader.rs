@@ -5,10 +5,13 @@ use std::sync::Arc;
 use cbb_format::{SequenceRange, StreamKey};
 use futures::future::{BoxFuture, join_all};
 
-use crate::cold::{ColdError, ColdReader, Extent};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, PageKey, PinnedPages, Search};
+use crate::extents::object::Extent;
+use crate::extents::read::ColdReader;
+use crate::extents::tier::ColdError;
+use crate::index::{Entry, PageKey};
+use crate::search::{Interrupt, PinnedPages, Search};
 use crate::tables::Tables;
 use crate::{DamageKind, DamageReport, StoreError};
 
@@ -111,7 +114,9 @@ impl Reader {
         let fetch = async {
             match self.cold.fetch_page(parent).await {
                 Ok(page) => Ok(Some(page)),
-                Err(error) => self.handle_cold_failure(parent, error).await?.map_or(Ok(None), |it| Err(it.into())),
+                Err(error) => {
+                    self.handle_cold_failure(parent, error).await?.map_or(Ok(None), |failure| Err(failure.into()))
+                }
             }
         };
         let Some(deadline) = deadline else { return fetch.await };

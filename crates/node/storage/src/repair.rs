@@ -11,10 +11,10 @@ use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::error::ReadError;
 use crate::frame::{ScanResult, scan_file};
-use crate::index::{Entry, Interrupt, Search, Snapshot, read_index};
+use crate::index::{Entry, read_index};
 use crate::ranges::{Branch, Layer};
+use crate::search::{Interrupt, Search, Snapshot};
 use crate::table::Table;
-use crate::tables::{CatalogUpdate, Tables};
 use crate::{DamageKind, DamageReport, StoreError};
 
 /// A range whose presence must be checked against the indexes.
@@ -128,7 +128,7 @@ impl<'a> Repair<'a> {
         Ok(())
     }
 
-    fn discard_block(&mut self, entry: Entry, error: ReadError) -> Result<(), StoreError> {
+    pub(crate) fn discard_block(&mut self, entry: Entry, error: ReadError) -> Result<(), StoreError> {
         let (manifest, location) = (&mut self.catalog.manifest, entry.location);
         if !manifest.is_present(&entry) {
             return Ok(());
@@ -148,7 +148,7 @@ impl<'a> Repair<'a> {
         Ok(())
     }
 
-    fn discard_unindexed_ranges(&mut self, ranges: &[UnindexedRange]) {
+    pub(crate) fn discard_unindexed_ranges(&mut self, ranges: &[UnindexedRange]) {
         if ranges.iter().any(|(_, layer, _)| layer.generation > 0) {
             self.catalog.reset_import_position();
         }
@@ -240,81 +240,5 @@ impl Disk {
             entries.push(Entry::for_block(&block, scanned.location));
         })?;
         Ok((entries, result))
-    }
-}
-
-impl Tables {
-    /// Applies `edit` to the current catalog, publishes the result and reports the damage.
-    async fn run_repair(
-        self: &Arc<Self>,
-        edit: impl FnOnce(&mut Repair<'_>) -> Result<(), StoreError> + Send + 'static,
-    ) -> Result<Vec<DamageReport>, StoreError> {
-        let (tables, disk) = (self.clone(), self.disk.clone());
-        self.disk
-            .run_detached(async move {
-                let mut update = CatalogUpdate::begin(&tables).await;
-                let catalog = std::mem::take(&mut update.catalog);
-                let job = move |disk: &Disk| {
-                    let mut repair = Repair::new(disk, catalog);
-                    edit(&mut repair)?;
-                    let changed_streams = repair.finish()?;
-                    repair.reports.iter().for_each(|report| disk.save_damage_report(report));
-                    Ok((changed_streams, repair.catalog, repair.reports))
-                };
-                let result: Result<_, StoreError> = disk.run_read(job).await;
-                if let Err(error @ StoreError::DiskFailed { .. }) = &result {
-                    disk.fail(error.clone());
-                }
-                let reports: Vec<DamageReport>;
-                (update.changed_streams, update.catalog, reports) = result?;
-                if !reports.is_empty() {
-                    update.commit_damage().await;
-                }
-                reports.iter().for_each(|report| disk.publish_damage_report(report.clone()));
-                Ok(reports)
-            })
-            .await
-    }
-
-    /// Rebuilds the index `id`, unless it has been replaced since the catalog with `rebuild_count`.
-    pub async fn repair_index(
-        self: &Arc<Self>,
-        id: FileId,
-        rebuild_count: u64,
-        reason: String,
-    ) -> Result<Vec<DamageReport>, StoreError> {
-        self.run_repair(move |repair| match repair.catalog.rebuild_count == rebuild_count {
-            true => repair.rebuild_index(id, reason),
-            false => Ok(()),
-        })
-        .await
-    }
-
-    /// Takes `ranges` out of the held ranges, unless an index has them by now.
-    pub async fn discard_unindexed_ranges(
-        self: &Arc<Self>,
-        ranges: Vec<UnindexedRange>,
-    ) -> Result<Vec<DamageReport>, StoreError> {
-        self.run_repair(move |repair| {
-            repair.discard_unindexed_ranges(&ranges);
-            Ok(())
-        })
-        .await
-    }
-
-    /// Stops serving blocks that could not be read. Returns no report for a block that had already
-    /// been moved or discarded.
-    pub async fn discard_blocks(
-        self: &Arc<Self>,
-        failures: Vec<(Entry, ReadError)>,
-    ) -> Result<Vec<DamageReport>, StoreError> {
-        let is_unindexed = |id: &FileId| self.files.borrow().open_logs.contains_key(id);
-        if failures.iter().any(|(entry, _)| is_unindexed(&entry.location.file)) {
-            self.flush().await?;
-        }
-        self.run_repair(move |repair| {
-            (failures.into_iter()).try_for_each(|(entry, error)| repair.discard_block(entry, error))
-        })
-        .await
     }
 }

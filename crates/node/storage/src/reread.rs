@@ -13,9 +13,10 @@ use crate::catalog::UNREAD_BYTES_OFFSET;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Node};
+use crate::index::Entry;
 use crate::insert::insert_records;
 use crate::reader::Reader;
+use crate::search::Node;
 use crate::tables::CatalogUpdate;
 use crate::{Priority, StoreError};
 
@@ -85,8 +86,9 @@ async fn restore_entries(reader: &Reader, entries: &[&Entry]) -> Vec<Result<(), 
     const MAX_CONCURRENT_ENTRIES: usize = 64;
     let mut results = Vec::new();
     for chunk in entries.chunks(MAX_CONCURRENT_ENTRIES) {
-        results
-            .extend(futures::future::join_all(Vec::from_iter(chunk.iter().map(|it| restore_entry(reader, it)))).await);
+        results.extend(
+            futures::future::join_all(Vec::from_iter(chunk.iter().map(|entry| restore_entry(reader, entry)))).await,
+        );
     }
     results
 }

@@ -12,10 +12,11 @@ use crate::block_read::decode_block;
 use crate::directory::{FileId, FileKind, Location};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, Node, Order, Page, Search, Target};
+use crate::index::{Entry, Page, Target};
 use crate::ranges::StreamRanges;
 use crate::reader::Reader;
 use crate::repair::UnindexedRange;
+use crate::search::{Interrupt, Node, Order, Search};
 use crate::{DamageReport, StoreError};
 
 const MAX_CONCURRENT_FILES: usize = 4;
@@ -179,15 +180,23 @@ pub(crate) async fn run_scrubber(reader: Reader) {
     if let Err(error) = scrub_ranges(&reader).await {
         tracing::warn!(%error, "cannot compare the manifest's ranges with the indexes");
     }
+    let job = reader.disk.platform.jobs.register("scrub", "the scrub of the disk has failed");
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
         let position = tables.files.borrow().scrub_position;
         let ids: Vec<FileId> = tables.streams.get_catalog().manifest.files.keys().copied().collect();
+        let mut has_failed = false;
         for id in ids.into_iter().filter(|id| *id > position) {
-            if let Err(error) = scrub_file(&reader, id, rate).await {
+            let result = scrub_file(&reader, id, rate).await;
+            if let Err(error) = &result {
+                job.record_result(&result);
+                has_failed = true;
                 tracing::warn!(%error, "cannot scrub a file");
             }
             tables.files.send_modify(|files| files.scrub_position = id);
+        }
+        if !has_failed {
+            job.clear_failure();
         }
         tables.files.send_modify(|files| files.scrub_position = FileId::default());
     }

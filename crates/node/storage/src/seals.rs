@@ -5,7 +5,7 @@ use cbb_format::codec::Reader;
 use cbb_format::{RecordMetadata, Seal, Segment, SequenceRange, StreamKey};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::index::{Node, Search};
+use crate::search::{Node, Search};
 use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
 const MAX_CONCURRENT_BLOCK_READS: usize = 64;

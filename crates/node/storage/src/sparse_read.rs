@@ -5,13 +5,13 @@ use std::ops::Range;
 use cbb_format::{RecordMetadata, SequenceRange, SequenceSet, StoredRecord};
 
 use crate::disk::Disk;
-use crate::index::Node;
+use crate::search::Node;
 
 /// Returns whether `selection` has at most half of the entries of `node`.
 fn is_sparse(node: &Node, selection: &SequenceSet) -> bool {
     let sequences = node.get_sequences();
-    let later = &selection.get_ranges()[selection.get_ranges().partition_point(|it| it.last < sequences.first)..];
-    later.iter().map_while(|it| it.intersect(&sequences)).map(|it| it.get_count()).sum::<u64>()
+    let later = &selection.get_ranges()[selection.get_ranges().partition_point(|range| range.last < sequences.first)..];
+    later.iter().map_while(|range| range.intersect(&sequences)).map(|overlap| overlap.get_count()).sum::<u64>()
         <= sequences.get_count() / 2
 }
 
@@ -62,8 +62,8 @@ impl Disk {
         let (metadata, block) = match self.metadata_cache.get(&entry.location) {
             Some(metadata) => (metadata, None),
             None => read(0..entry.location.length as usize)
-                .filter(|it| it.len() >= end)
-                .map(|it| (it.slice(..end), Some(it)))?,
+                .filter(|bytes| bytes.len() >= end)
+                .map(|bytes| (bytes.slice(..end), Some(bytes)))?,
         };
         let records = RecordMetadata::iter_unchecked(&metadata).map(|record| {
             end += record.segment_length;
@@ -71,7 +71,7 @@ impl Disk {
         });
         let selected = select_records(node, records, selection)?;
         let span = Some(selected.first()?.2.start..selected.last()?.2.end)
-            .filter(|it| it.end <= entry.location.length as usize)?;
+            .filter(|byte_range| byte_range.end <= entry.location.length as usize)?;
         let bytes = block.map_or_else(|| read(span.clone()), |block| Some(block.slice(span.clone())))?;
         let copy = |(sequences, metadata, range): (_, _, Range<usize>)| {
             copy_record(node, sequences, [metadata, bytes.get(range.start - span.start..range.end - span.start)?])

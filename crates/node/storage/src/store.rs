@@ -3,22 +3,24 @@
 use std::sync::Arc;
 
 use cbb_format::{
-    ChainRange, Hash, RecordMetadata, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
+    ChainRange, Hash, RecordMetadata, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey,
+    Summary,
 };
 use cbb_platform::Platform;
 use tokio::sync::mpsc;
 
 use crate::branching::{find_fork, read_held_hash};
-use crate::cold::ColdReader;
+use crate::clock_order::find_reordering;
 use crate::disk::Disk;
+use crate::extents::read::ColdReader;
 use crate::flush::Flusher;
 use crate::garbage::{collect_garbage, remove_robot, run_garbage_collector, run_monitor};
-use crate::index::{Order, Search};
 use crate::insert::insert_records;
 use crate::log_writer::start_log_writers;
 use crate::reader::Reader;
 use crate::recovery::recover;
 use crate::scrub::{run_scrubber, scrub_files};
+use crate::search::{Order, Search};
 use crate::tables::Tables;
 use crate::{
     DamageReport, DiskHealth, Fork, InsertOutcome, Priority, RecordPage, ScrubProgress, StoreConfig, StoreError,
@@ -30,6 +32,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Store {
     pub(crate) reader: Reader,
+    flusher: Arc<Flusher>,
     _owner: Arc<Owner>,
 }
 
@@ -50,6 +53,11 @@ impl std::fmt::Debug for Store {
     }
 }
 
+fn omit_payload_streams(mut streams: Vec<StreamStatus>) -> Vec<StreamStatus> {
+    streams.retain(|stream| stream.key.class != StreamClass::Payloads);
+    streams
+}
+
 impl Store {
     /// Opens or creates the store. Damage does not prevent this; it is reported instead.
     pub async fn open(platform: Platform, config: StoreConfig) -> Result<Self, StoreError> {
@@ -65,7 +73,7 @@ impl Store {
         if disk.config.scrub_bytes_per_second > 0 {
             disk.tasks.spawn(run_scrubber(reader.clone()));
         }
-        Ok(Self { reader, _owner })
+        Ok(Self { reader, flusher, _owner })
     }
 
     /// Opens a store that is only read. It changes no file, and keeps its repairs in memory.
@@ -74,7 +82,7 @@ impl Store {
         let disk = Arc::new(Disk::new(platform.with_overlay(), StoreConfig { use_direct_io: false, ..config }));
         let (tables, _owner) = (Arc::new(Tables::new(disk.clone())), Arc::new(Owner(disk.clone())));
         recover(&tables).await?;
-        Ok(Self { reader: Reader { disk, tables, cold }, _owner })
+        Ok(Self { flusher: Flusher::new(tables.clone()), reader: Reader { disk, tables, cold }, _owner })
     }
 
     /// Flushes, so that the next start replays nothing, and stops all writing.
@@ -120,6 +128,12 @@ impl Store {
         self.reader.tables.flush().await.map(drop)
     }
 
+    /// Like [`Store::flush`], and also removes the write-ahead logs, which are otherwise recycled with their records.
+    pub async fn purge_logs(&self) -> Result<(), StoreError> {
+        self.barrier().await?;
+        self.flusher.purge_logs().await
+    }
+
     /// Drops the records of `robot` that were inserted before this call.
     pub async fn remove_robot(&self, robot: RobotId) -> Result<(), StoreError> {
         self.reader.disk.run_detached(remove_robot(self.reader.clone(), robot)).await
@@ -141,8 +155,13 @@ impl Store {
         self.reader.tables.streams.get_durable_ranges(stream).list_coalesced()
     }
 
-    /// Returns the streams of `robot` that have a record, in ascending order of key.
+    /// Returns the streams of `robot` that have a record of its chains, in ascending order of key.
     pub fn list_streams(&self, robot: RobotId) -> Vec<StreamStatus> {
+        omit_payload_streams(self.list_stored_streams(robot))
+    }
+
+    /// Like [`Store::list_streams`], with the streams of deferred payloads. For work that copies, moves or deletes records.
+    pub fn list_stored_streams(&self, robot: RobotId) -> Vec<StreamStatus> {
         let mut streams = self
             .reader
             .tables
@@ -166,14 +185,24 @@ impl Store {
         self.reader.tables.streams.map_robot(robot, |stream| Some(stream.version)).into_iter().sum()
     }
 
-    /// Returns all streams. One that has lost all its records has no ranges.
+    /// Returns the bytes of the live records of `robot` that were stored since opening.
+    pub fn count_live_bytes(&self, robot: RobotId) -> u64 {
+        self.reader.tables.streams.map_robot(robot, |stream| Some(stream.live_bytes)).into_iter().sum()
+    }
+
+    /// Returns the streams of all chains. A stream that has lost all its records has no ranges.
     pub fn list_all_streams(&self) -> Vec<StreamStatus> {
+        omit_payload_streams(self.list_all_stored_streams())
+    }
+
+    /// Like [`Store::list_all_streams`], with the streams of deferred payloads.
+    pub fn list_all_stored_streams(&self) -> Vec<StreamStatus> {
         self.reader.tables.streams.map_all(|stream| Some(stream.get_status()))
     }
 
-    /// Returns the streams that changed since the last call, or since opening. It visits no other stream.
+    /// Returns the streams of chains that changed since the last call, or since opening. It visits no other stream.
     pub fn take_changed_streams(&self) -> Vec<StreamStatus> {
-        self.reader.tables.streams.take_changed_streams()
+        omit_payload_streams(self.reader.tables.streams.take_changed_streams())
     }
 
     /// Whether the entry of `stream` at `sequence` has `hash` on some branch. An expired entry
@@ -188,8 +217,9 @@ impl Store {
         self.reader.tables.destroyed_extents.send_modify(update);
     }
 
-    /// Returns those of the destroyed extents of `stream` that no copy has replaced since, or `None` if they are unknown.
-    /// Another branch of a fork can have their sequences, so a copy must have their last hash.
+    /// Returns the destroyed extents of `stream` that no copy has replaced since, or `None` if the destroyed extents
+    /// are unknown. A copy must have the extent's last hash, because another branch of a fork can have the same
+    /// sequences.
     pub async fn list_destroyed_extents(&self, stream: &StreamKey) -> Result<Option<Vec<Summary>>, StoreError> {
         let select =
             |all: &Vec<Summary>| Vec::from_iter(all.iter().filter(|summary| summary.stream == *stream).cloned());
@@ -273,7 +303,7 @@ impl Store {
     ) -> Result<Vec<RecordMetadata>, StoreError> {
         let reads = selection.get_ranges().iter().map(|&sequences| self.read_metadata(stream, sequences, usize::MAX));
         let mut records =
-            Vec::from_iter(futures::future::try_join_all(reads).await?.into_iter().flat_map(|it| it.records));
+            Vec::from_iter(futures::future::try_join_all(reads).await?.into_iter().flat_map(|page| page.records));
         records.sort_by_key(|record| record.summary.range);
         records.dedup_by_key(|record| record.summary.range);
         Ok(records)
@@ -340,11 +370,6 @@ impl Store {
         self.reader.search(stream, find).await
     }
 
-    /// Returns two records of `stream` that contradict each other, if there are any.
-    pub async fn find_fork(&self, stream: &StreamKey) -> Result<Option<Fork>, StoreError> {
-        find_fork(&self.reader, stream).await
-    }
-
     /// Returns the queue of damage reports, including those from opening. Only the first call
     /// receives any.
     pub fn take_damage_reports(&self) -> mpsc::Receiver<DamageReport> {
@@ -394,5 +419,15 @@ impl Store {
             stats.index_bytes += file.index_bytes;
         }
         stats
+    }
+
+    /// Returns two records of `stream` that contradict each other, if there are any.
+    pub async fn find_fork(&self, stream: &StreamKey) -> Result<Option<Fork>, StoreError> {
+        find_fork(&self.reader, stream).await
+    }
+
+    /// Returns two linked records of `stream` whose clocks are out of order, if one was stored since opening.
+    pub async fn find_reordering(&self, stream: &StreamKey) -> Result<Option<[StoredRecord; 2]>, StoreError> {
+        find_reordering(&self.reader, stream).await
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_format::{ChainRange, Hash, RecordMetadata, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::index::{Interrupt, Node, Order, Search};
+use crate::search::{Interrupt, Node, Order, Search};
 use crate::sparse_read::select_from_memory;
 use crate::{Store, StoreError};
 
@@ -60,7 +60,9 @@ impl StreamIndex<'_> {
                 Node::Memory(block) => {
                     let records = block.records.iter().rev().take(count.saturating_sub(live.len()));
                     live.extend(
-                        records.filter_map(|it| get_head(&RecordMetadata::parse(&it.metadata).ok()?.summary.range)),
+                        records.filter_map(|record| {
+                            get_head(&RecordMetadata::parse(&record.metadata).ok()?.summary.range)
+                        }),
                     );
                 }
                 Node::Stored(..) => {
@@ -81,7 +83,7 @@ impl StreamIndex<'_> {
     ) -> Result<Option<Vec<StoredRecord>>, SearchInterrupt> {
         let read = |node: &Node| {
             let disk =
-                self.0.get_blocking_access().filter(|_| node.get_entry().is_none_or(|it| it.object.is_none()))?;
+                self.0.get_blocking_access().filter(|_| node.get_entry().is_none_or(|entry| entry.object.is_none()))?;
             let selected = select_from_memory(node, selection).or_else(|| disk.select_from_disk(node, selection));
             selected.or_else(|| disk.read_block(node).ok())
         };

@@ -12,9 +12,10 @@ use smallvec::SmallVec;
 use crate::block::Block;
 use crate::catalog::Catalog;
 use crate::directory::FileId;
-use crate::index::{Entry, Node, Snapshot};
+use crate::index::Entry;
 use crate::range_clocks::RangeClocks;
 use crate::ranges::{Branch, Layer, StreamRanges};
+use crate::search::{Node, Snapshot};
 
 const PARTITION_COUNT: usize = 64;
 
@@ -40,6 +41,8 @@ pub(crate) struct Stream {
     recent: Vec<(FileId, Node)>,
     /// How often `durable` has changed.
     pub version: u64,
+    /// The bytes of its live records since the store was opened.
+    pub live_bytes: u64,
     /// Whether its partition lists it as changed.
     is_changed: bool,
     /// The last sequence number and `hlc` of the latest live record, and of the latest bulk block.
@@ -69,7 +72,7 @@ impl Stream {
         let sequences = summary.range.sequences;
         for (sequence, hlc) in self.tails.into_iter().flatten() {
             if sequence + 1 == sequences.first && summary.first.hlc <= hlc {
-                summary.note_unmerged_edge(hlc);
+                summary.record_unmerged_edge(hlc);
             }
         }
         self.tails[tail_index] = Some((sequences.last, summary.last.hlc));
@@ -152,6 +155,7 @@ impl Partition {
                 pending: SmallVec::new(),
                 recent: Vec::new(),
                 version: 0,
+                live_bytes: 0,
                 is_changed: false,
                 tails: [None; 2],
             });
@@ -159,7 +163,7 @@ impl Partition {
         })
     }
 
-    fn note_change(&mut self, index: u32) {
+    fn record_change(&mut self, index: u32) {
         let stream = &mut self.streams[index as usize];
         stream.version += 1;
         if !std::mem::replace(&mut stream.is_changed, true) {
@@ -178,7 +182,7 @@ impl Partition {
     fn reload_ranges(&mut self, key: &StreamKey) {
         let index = self.get_or_create_index(key);
         if self.streams[index as usize].reload_ranges(&self.catalog) {
-            self.note_change(index);
+            self.record_change(index);
         }
     }
 }
@@ -266,9 +270,10 @@ impl Streams {
     /// Moves the records of `block`, which is durable in the write-ahead log `log`, to the memtable.
     pub fn add_live_block(&self, slot: StreamSlot, log: FileId, block: &mut Block) {
         let mut partition = self.partitions[slot.partition_index as usize].lock();
-        partition.note_change(slot.stream_index);
+        partition.record_change(slot.stream_index);
         let stream = &mut partition.streams[slot.stream_index as usize];
         stream.confirm(block.layer.branch, &block.summary.range);
+        stream.live_bytes += block.length as u64;
         stream.add_range(0, block.layer, &mut block.summary);
         match stream.recent.iter_mut().rfind(|(id, _)| *id == log) {
             Some((_, Node::Memory(last))) if last.can_append(block) => Arc::make_mut(last).append(block),
@@ -280,7 +285,7 @@ impl Streams {
     pub fn add_bulk_block(&self, mut entry: Entry, ranges: &[ChainRange]) {
         let mut partition = self.partitions[get_partition_index(entry.summary.stream.robot)].lock();
         let index = partition.get_or_create_index(&entry.summary.stream);
-        partition.note_change(index);
+        partition.record_change(index);
         let (stream, layer) = (&mut partition.streams[index as usize], entry.get_layer().expect("a block has a layer"));
         ranges.iter().for_each(|range| stream.confirm(layer.branch, range));
         stream.add_range(1, layer, &mut entry.summary);
@@ -298,7 +303,7 @@ impl Streams {
             stream.clocks.insert_ends(&stream.durable, layer.branch, node.get_summary());
         }
         if stream.is_forked() != was_forked {
-            partition.note_change(index);
+            partition.record_change(index);
         }
     }
 

@@ -10,10 +10,10 @@ use crate::disk::Disk;
 use crate::frame::encode_frame;
 use crate::index::{Entry, IndexFile, Target, write_index};
 
-/// A live commit can wait behind one such write (`journal/store-partitions.md`).
+/// A live commit can wait behind one such write (`journal/decisions/store-partitions.md`).
 const TABLE_FRAME_BYTES: usize = 1 << 20;
 
-/// An index, and its data file if it has one, that are synced but not yet in the catalog.
+/// An index and its optional data file. Both are synced, but not yet in the catalog.
 pub(crate) struct Table {
     pub index: IndexFile,
     pub data_bytes: u64,

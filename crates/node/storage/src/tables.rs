@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_format::StreamKey;
+use cbb_format::{SequenceRange, StreamKey};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::StoreError;
@@ -12,10 +12,11 @@ use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::index::{Entry, write_index};
 use crate::repair::Repair;
+use crate::search::Search;
 use crate::streams::Streams;
-use crate::write_queue::WriteQueues;
+use crate::write_queue::{LIVE_WRITER, Tickets, WriteQueues};
 
-/// The number of indexes of one level that are merged into one of the next.
+/// The number of indexes of one level that are merged into one index of the next level.
 const MERGE_FANOUT: usize = 8;
 
 /// A write-ahead log or bulk file that has no index yet.
@@ -89,6 +90,14 @@ impl Tables {
         self.queues.wait_for_tickets(&self.disk, self.queues.get_all_tickets()).await
     }
 
+    /// As [`Self::wait_for_queued_records`] for the live queue alone. The bulk queues can be a second long, so the
+    /// duplicate of a hedged live segment first looks for its original here.
+    pub async fn wait_for_live_records(&self) -> Result<(), StoreError> {
+        let mut tickets = Tickets::default();
+        tickets[LIVE_WRITER] = self.queues.get_all_tickets()[LIVE_WRITER];
+        self.queues.wait_for_tickets(&self.disk, tickets).await
+    }
+
     /// As [`Store::barrier`](crate::Store::barrier).
     pub fn barrier(self: &Arc<Self>) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
         let (tickets, last_deferred) = (self.queues.get_all_tickets(), self.queues.deferred_insert_count.get());
@@ -96,8 +105,10 @@ impl Tables {
         async move {
             let Self { disk, queues, .. } = &*tables;
             queues.wait_for_tickets(disk, tickets).await?;
-            disk.wait_until(&queues.deferred_inserts, |numbers| numbers.first().is_none_or(|it| *it > last_deferred))
-                .await?;
+            disk.wait_until(&queues.deferred_inserts, |numbers| {
+                numbers.first().is_none_or(|number| *number > last_deferred)
+            })
+            .await?;
             // A deferred insert that failed may have left its record in a stalled queue.
             disk.check_progress()
         }
@@ -231,6 +242,30 @@ impl<'a> CatalogUpdate<'a> {
         self.tables.streams.publish_catalog(catalog, self.indexed_log, &self.changed_streams);
         if let Some(log) = self.indexed_log {
             self.tables.files.send_modify(|files| files.open_logs.retain(|id, _| *id != log));
+        }
+    }
+}
+
+impl Tables {
+    /// Reads the clocks that are missing after a start, an import or damage. An unreadable one stays unknown.
+    pub async fn load_range_clocks(&self) {
+        let requests = self.streams.map_all(|stream| {
+            let ends = stream.clocks.list_unknown_ends(&stream.durable);
+            (!ends.is_empty()).then_some((stream.key, ends))
+        });
+        for (key, ends) in requests {
+            let snapshot = self.streams.take_snapshot(&key);
+            let find_blocks = move |disk: &Disk| {
+                let search = Search::new(disk, &snapshot, true).without_extents();
+                let find = |(branch, sequence)| {
+                    search
+                        .collect(SequenceRange::new(sequence, sequence), |node| node.matches_branch(Some(branch)))
+                        .ok()
+                };
+                Vec::from_iter(ends.into_iter().filter_map(find).flatten())
+            };
+            let nodes = self.disk.run_read(find_blocks).await;
+            self.streams.add_range_clocks(&key, &nodes);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, Command, ControlState, TimestampService, TransparencyCommand, Witness};
-use cbb_format::{Finding, FindingKind, PublicKey};
+use cbb_format::{Finding, FindingKind};
 use cbb_merkle::witness::{ADD_CHECKPOINT_PATH, AddCheckpoint};
 use cbb_merkle::{Note, NoteSignature, build_timestamp_request, extract_timestamp_token};
 use futures::StreamExt;
@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::LogError;
-use crate::context::Context;
 use crate::cosignatures::AttestedCheckpoint;
 use crate::log_reader::{LogReader, sign_head};
+use crate::log_service::LogService;
 use crate::outages::TIMESTAMP_AUTHORITY;
 use crate::readings::Feeds;
 
@@ -31,58 +31,28 @@ const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(15);
 /// After this long without a new checkpoint, the witnesses are asked again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The delay after a failed timestamp request doubles up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-const QUOTED_CHARACTER_COUNT: usize = 200;
 const MAX_TOKEN_BYTES: usize = 64 << 10;
 /// The limit of [`HttpClient::post_confidential`].
 pub const MAX_CONFIDENTIAL_RESPONSE_BYTES: usize = cbb_merkle::reading::MAX_MESSAGE_BYTES;
 
-/// The answer of a server outside the cluster.
-#[derive(Debug, Clone)]
-pub struct HttpResponse {
-    /// The HTTP status code.
-    pub status: u16,
-    /// The body.
-    pub body: Vec<u8>,
-}
-
-impl HttpResponse {
-    /// Returns the body of a success, and otherwise the status and the start of the body.
-    pub(crate) fn into_body(self) -> Result<Vec<u8>, String> {
-        if self.status == 200 { Ok(self.body) } else { Err(self.describe_failure()) }
-    }
-
-    fn describe_failure(&self) -> String {
-        let text = String::from_utf8_lossy(&self.body);
-        format!("status {}: {:?}", self.status, text.chars().take(QUOTED_CHARACTER_COUNT).collect::<String>())
-    }
-}
-
-/// Sends requests to witnesses and timestamp authorities.
-#[async_trait::async_trait]
-pub trait HttpClient: Send + Sync {
-    /// Posts `body`, with a timeout and a limit on the response's size. The error names the cause.
-    async fn post_bytes(&self, url: &str, content_type: &str, body: Vec<u8>) -> Result<HttpResponse, String>;
-
-    /// Posts `body` over TLS. For an `http` URL, the server on that port must present `server_key`.
-    async fn post_confidential(&self, url: &str, server_key: PublicKey, body: Vec<u8>) -> Result<HttpResponse, String>;
-}
-
-pub(crate) fn start(context: &Arc<Context>) {
+pub(crate) fn start(log_service: &Arc<LogService>) {
     for kind in [AttestationKind::Cosignatures, AttestationKind::Timestamp] {
         let attester = Attester {
-            context: context.clone(),
+            log_service: log_service.clone(),
             kind,
             witness_sizes: Mutex::default(),
             slow_round_at: Mutex::default(),
             warned_at: Mutex::default(),
         };
-        context.tasks.spawn(attester.run());
+        log_service.tasks.spawn(attester.run());
     }
 }
 
 struct Attester {
-    context: Arc<Context>,
+    log_service: Arc<LogService>,
     kind: AttestationKind,
     /// The size that each witness, by name, last cosigned or reported.
     witness_sizes: Mutex<BTreeMap<String, u64>>,
@@ -94,8 +64,10 @@ struct Attester {
 
 impl Attester {
     async fn run(self) {
-        let control = &self.context.control;
+        let control = &self.log_service.control;
         let (mut states, mut failure_count, mut feeds) = (control.subscribe(), 0, Feeds::default());
+        let job =
+            self.log_service.platform.jobs.register("log_attestation", "recording attested checkpoints has failed");
         loop {
             let work = async { states.wait_for(|state| self.has_work(state)).await.map(|state| state.clone()) };
             let state = tokio::select! {
@@ -109,10 +81,11 @@ impl Attester {
                 self.attest_head(state, failure_count, &mut feeds).await
             } else {
                 feeds = Feeds::default();
-                *self.context.witness_outage_start.lock() = None;
-                self.context.outages.clear();
+                *self.log_service.witness_outage_start.lock() = None;
+                self.log_service.outages.clear();
                 Ok(RETRY_DELAY)
             };
+            job.record_result(&delay);
             let delay = delay.unwrap_or_else(|error| {
                 failure_count += usize::from(matches!(error, LogError::Save(_)));
                 tracing::warn!(%error, "cannot record an attested checkpoint");
@@ -121,6 +94,9 @@ impl Attester {
             // The delay can be the interval of timestamp settings that have been replaced since.
             let change = states.wait_for(|state| state.transparency.settings.timestamp_service != service);
             let _ = timeout(delay, change).await;
+            if !self.has_work(&control.get_state()) {
+                job.clear_failure();
+            }
         }
     }
 
@@ -128,17 +104,19 @@ impl Attester {
     /// An idle log would otherwise never record a cosignature of that witness over its last entries.
     /// The others are asked too, so that an idle cluster notices a dead witness, or its own rollback.
     async fn wait_for_absent_witness(&self, feeds: &mut Feeds) {
-        let context = &self.context;
+        let log_service = &self.log_service;
         loop {
             sleep(IDLE_TIMEOUT).await;
-            let state = context.control.get_state();
+            let state = log_service.control.get_state();
             let witnesses = &state.transparency.settings.witnesses;
-            if !context.control.is_leader() || witnesses.is_empty() {
-                context.outages.clear();
+            if !log_service.control.is_leader() || witnesses.is_empty() {
+                if !log_service.control.is_leader() {
+                    log_service.outages.clear();
+                }
                 *feeds = Feeds::default();
                 continue;
             }
-            let (latest, note) = (context.read_latest_cosigned(&state).await.ok().flatten(), sign_head(&state));
+            let (latest, note) = (log_service.read_latest_cosigned(&state).await.ok().flatten(), sign_head(&state));
             let mut requests = FuturesUnordered::new();
             for witness in witnesses {
                 let is_absent = latest.as_ref().is_some_and(|(size, latest)| {
@@ -153,7 +131,7 @@ impl Attester {
             while let Some(has_returned) = requests.next().await {
                 if has_returned {
                     *self.slow_round_at.lock() = None;
-                    context.inbox.lock().are_rosters_requested = true;
+                    log_service.inbox.lock().are_rosters_requested = true;
                     return;
                 }
             }
@@ -176,54 +154,59 @@ impl Attester {
         failure_count: usize,
         feeds: &mut Feeds,
     ) -> Result<Duration, LogError> {
-        let (context, log, note) = (&self.context, &state.transparency, sign_head(&state));
+        let (log_service, log, note) = (&self.log_service, &state.transparency, sign_head(&state));
         let (attested, delay) = match (self.kind, &log.settings.timestamp_service) {
             (AttestationKind::Timestamp, Some(service)) => {
-                context.outages.note_request(TIMESTAMP_AUTHORITY);
+                log_service.outages.record_request(TIMESTAMP_AUTHORITY);
                 let token = self
                     .request_timestamp(service, &note)
                     .await
-                    .inspect(|_| context.outages.note_attestation(TIMESTAMP_AUTHORITY))
-                    .map_err(|cause| self.note_failure(TIMESTAMP_AUTHORITY, &cause));
+                    .inspect(|_| log_service.outages.record_attestation(TIMESTAMP_AUTHORITY))
+                    .map_err(|cause| self.record_failure(TIMESTAMP_AUTHORITY, &cause));
                 let (note, absent_witnesses, readings) = (note.to_string(), BTreeMap::new(), BTreeMap::new());
                 let attested = token.ok().map(|token| AttestedCheckpoint { note, token, absent_witnesses, readings });
-                (attested, Duration::from_secs(service.interval_seconds.into()))
+                let interval = Duration::from_secs(service.interval_seconds.into());
+                let retry_delay = log_service
+                    .outages
+                    .get_duration(TIMESTAMP_AUTHORITY)
+                    .map(|duration| duration.clamp(RETRY_DELAY, MAX_RETRY_DELAY));
+                (attested, retry_delay.map_or(interval, |delay| delay.min(interval)))
             }
             _ => {
-                let mut absent_witnesses = context.read_signed_sizes(&state).await?;
-                let (readings, started_at) = (context.read_latest_readings(&state).await?, Instant::now());
+                let mut absent_witnesses = log_service.read_signed_sizes(&state).await?;
+                let (readings, started_at) = (log_service.read_latest_readings(&state).await?, Instant::now());
                 let mut attested = None;
                 if let Some(note) = self.collect_cosignatures(&state, note).await {
                     absent_witnesses
                         .retain(|signer, _| note.signatures.iter().all(|line| line.format_signer() != *signer));
-                    let readings = feeds.collect_readings(context, &state, &note, readings).await;
+                    let readings = feeds.collect_readings(log_service, &state, &note, readings).await;
                     let (note, token) = (note.to_string(), Vec::new());
                     attested = Some(AttestedCheckpoint { note, token, absent_witnesses, readings });
                 }
-                let mut outage_start = context.witness_outage_start.lock();
+                let mut outage_start = log_service.witness_outage_start.lock();
                 *outage_start = attested.is_none().then(|| outage_start.unwrap_or(started_at));
                 let delay = if attested.is_some() { Duration::ZERO } else { RETRY_DELAY };
                 (attested, delay)
             }
         };
-        if let Some((attested, shard)) = attested.zip(context.choose_log_shard(failure_count)) {
+        if let Some((attested, shard)) = attested.zip(log_service.choose_log_shard(failure_count)) {
             let history = log.get_attestations(self.kind);
-            let address = context.save_record(shard, history, attested).await?;
+            let address = log_service.save_record(shard, history, attested).await?;
             let command = TransparencyCommand::Attest {
                 kind: self.kind,
                 expected_size: history.get_log_position(),
                 size: log.frontier.get_size(),
                 address,
-                time_ns: context.get_time(),
+                time_ns: log_service.get_time(),
             };
-            context.control.propose(Command::Transparency(command)).await?;
+            log_service.control.propose(Command::Transparency(command)).await?;
         }
         Ok(delay)
     }
 
     async fn request_timestamp(&self, service: &TimestampService, note: &Note) -> Result<Vec<u8>, String> {
         let request = build_timestamp_request(note.text.as_bytes());
-        let response = self.context.http.post_bytes(&service.url, "application/timestamp-query", request).await?;
+        let response = self.log_service.http.post_bytes(&service.url, "application/timestamp-query", request).await?;
         if response.status != 200 || response.body.len() > MAX_TOKEN_BYTES {
             return Err(format!("status {} with {} bytes", response.status, response.body.len()));
         }
@@ -250,7 +233,7 @@ impl Attester {
             }
         }
         if cosignature_count < threshold && !requests.is_empty() {
-            self.note_failure(
+            self.record_failure(
                 "the witnesses",
                 &format!("{} did not answer within {WITNESS_TIMEOUT:?}", requests.len()),
             );
@@ -269,11 +252,11 @@ impl Attester {
 
     /// Returns the cosignature of `witness`, and notes the outcome for the status.
     async fn ask_witness(&self, state: &Arc<ControlState>, witness: &Witness, note: &Note) -> Option<NoteSignature> {
-        let (name, outages) = (witness.key.name(), &self.context.outages);
-        outages.note_request(name);
+        let (name, outages) = (witness.key.name(), &self.log_service.outages);
+        outages.record_request(name);
         let result = self.request_cosignature(state, witness, note).await;
-        self.context.consistent_witnesses.lock().extend(result.is_ok().then(|| name.to_owned()));
-        result.inspect(|_| outages.note_attestation(name)).map_err(|cause| self.note_failure(name, &cause)).ok()
+        self.log_service.consistent_witnesses.lock().extend(result.is_ok().then(|| name.to_owned()));
+        result.inspect(|_| outages.record_attestation(name)).map_err(|cause| self.record_failure(name, &cause)).ok()
     }
 
     async fn request_cosignature(
@@ -288,12 +271,13 @@ impl Attester {
             self.witness_sizes.lock().get(name).copied().filter(|&known_size| known_size <= size).unwrap_or(0);
         // The first attempt may only learn the witness's size.
         for _ in 0..2 {
-            let proof = LogReader::new(&self.context, state.clone())
+            let proof = LogReader::new(&self.log_service, state.clone())
                 .prove_consistency(old_size, size)
                 .await
                 .map_err(|error| error.to_string())?;
             let request = AddCheckpoint { old_size, proof, note: note.clone() };
-            let response = self.context.http.post_bytes(&url, "text/plain", request.to_string().into_bytes()).await?;
+            let response =
+                self.log_service.http.post_bytes(&url, "text/plain", request.to_string().into_bytes()).await?;
             let text = String::from_utf8_lossy(&response.body);
             match (response.status, text.trim_end().parse::<u64>()) {
                 (200, _) => {
@@ -318,13 +302,13 @@ impl Attester {
 
     /// Whether `size` certainly exceeds the log's. A deposed leader sees such sizes too.
     async fn is_beyond_log(&self, size: u64) -> bool {
-        let control = &self.context.control;
+        let control = &self.log_service.control;
         control.confirm_version().await.is_ok() && size > control.get_state().transparency.frontier.get_size()
     }
 
     /// Records a finding, once for each size at which the witness has stopped. Returns its text.
     async fn report_refusal(&self, witness: &Witness, witness_size: u64, request: &AddCheckpoint) -> String {
-        let context = &self.context;
+        let log_service = &self.log_service;
         let detail = format!(
             "witness {} refuses the log as inconsistent with the checkpoint of size {witness_size} that it cosigned",
             witness.key.name()
@@ -334,19 +318,25 @@ impl Attester {
             discriminator: u64::from_le_bytes(*witness.key.public_key().first_chunk().expect("a key has 32 bytes"))
                 ^ witness_size,
             evidence: evidence[..evidence.len().min(Finding::MAX_EVIDENCE_BYTES)].to_vec().into(),
-            ..Finding::new(FindingKind::WitnessRefusal, context.mesh.get_node_id(), context.get_time(), detail.clone())
+            ..Finding::new(
+                FindingKind::WitnessRefusal,
+                log_service.mesh.get_node_id(),
+                log_service.get_time(),
+                detail.clone(),
+            )
         };
         let discriminator = finding.discriminator;
-        let result = context.control.report_finding(finding).await;
-        match result.and(context.control.report_witness_refusal(discriminator, witness.key.name().to_owned()).await) {
+        let result = log_service.control.report_finding(finding).await;
+        match result.and(log_service.control.report_witness_refusal(discriminator, witness.key.name().to_owned()).await)
+        {
             Ok(()) => detail,
             Err(error) => format!("{detail}; cannot record the finding: {error}"),
         }
     }
 
-    fn note_failure(&self, party: &str, cause: &str) {
-        self.context.stats.attestation_failure_count.fetch_add(1, Ordering::Relaxed);
-        self.context.outages.note_error(party, cause);
+    fn record_failure(&self, party: &str, cause: &str) {
+        self.log_service.stats.attestation_failure_count.fetch_add(1, Ordering::Relaxed);
+        self.log_service.outages.record_error(party, cause);
         let mut warned_at = self.warned_at.lock();
         if warned_at.get(party).is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
             warned_at.insert(party.to_owned(), Instant::now());

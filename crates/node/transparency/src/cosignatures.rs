@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::LogError;
-use crate::context::Context;
 use crate::error::skip_lost;
-use crate::records::{Record, RecordBody};
+use crate::log_service::LogService;
+use crate::record_format::{Record, RecordBody};
 
 /// How long an export waits for witnesses that do not cosign what they are sent.
 pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -97,17 +97,18 @@ impl Rpc for IsHistoryWitnessed {
     type Response = bool;
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, IsHistoryWitnessed| async move {
-        let threshold = context.control.get_state().transparency.settings.witness_threshold.max(1);
-        context.is_history_witnessed.load(Ordering::Relaxed) || context.consistent_witnesses.lock().len() >= threshold
+pub(crate) fn start(log_service: &Arc<LogService>) {
+    log_service.register(|log_service, IsHistoryWitnessed| async move {
+        let threshold = log_service.control.get_state().transparency.settings.witness_threshold.max(1);
+        log_service.is_history_witnessed.load(Ordering::Relaxed)
+            || log_service.consistent_witnesses.lock().len() >= threshold
     });
-    context.register(|context, GetWitnessOutage| async move {
-        context.witness_outage_start.lock().map(|start| start.elapsed())
+    log_service.register(|log_service, GetWitnessOutage| async move {
+        log_service.witness_outage_start.lock().map(|start| start.elapsed())
     });
 }
 
-impl Context {
+impl LogService {
     /// As [`crate::Transparency::awaits_witnesses`].
     pub async fn awaits_witnesses(&self) -> bool {
         let has_witness = !self.control.get_state().transparency.settings.witnesses.is_empty();

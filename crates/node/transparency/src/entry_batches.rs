@@ -12,8 +12,8 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use crate::LogError;
-use crate::context::Context;
 use crate::log_reader::LogReader;
+use crate::log_service::LogService;
 use crate::prover::open_roster;
 use crate::shard_tree::{ShardTree, StreamLeaves};
 
@@ -61,11 +61,11 @@ impl BatchBuilder {
     /// if no round of `state` is readable from there on.
     pub async fn build_batch(
         &mut self,
-        context: &Context,
+        log_service: &LogService,
         state: &Arc<ControlState>,
         first_index: u64,
     ) -> Result<EntryBatch, LogError> {
-        let (size, mut reader) = (state.transparency.frontier.get_size(), LogReader::new(context, state.clone()));
+        let (size, mut reader) = (state.transparency.frontier.get_size(), LogReader::new(log_service, state.clone()));
         let (mut batch, mut index, mut byte_count, mut skip_count) = (EntryBatch::default(), first_index, 0, 1);
         let mut rosters = BTreeMap::new();
         while index < size && byte_count < MAX_BATCH_BYTES && batch.entries.len() < MAX_BATCH_ENTRIES {
@@ -92,7 +92,8 @@ impl BatchBuilder {
                 LogEntry::Roster(roster) if rosters.contains_key(&roster.digest) => 0,
                 LogEntry::Roster(roster) => {
                     if self.rosters.get(&roster.site).is_none_or(|(digest, _)| *digest != roster.digest) {
-                        let proof = self.skip_unreadable(open_roster(context, &round, SiteId(roster.site)).await)?;
+                        let proof =
+                            self.skip_unreadable(open_roster(log_service, &round, SiteId(roster.site)).await)?;
                         self.rosters.extend(proof.flatten().map(|proof| (roster.site, (roster.digest, proof.roster))));
                     }
                     let known = self.rosters.get(&roster.site).filter(|(digest, _)| *digest == roster.digest);
@@ -114,23 +115,23 @@ impl BatchBuilder {
             proof = reader.prove_consistency(index - 1, size).await;
         }
         let Some(proof) = self.skip_unreadable(proof)? else {
-            return Box::pin(self.build_batch(context, state, index)).await;
+            return Box::pin(self.build_batch(log_service, state, index)).await;
         };
         batch.proof = proof;
-        self.add_leaves(context, state, &mut batch).await?;
+        self.add_leaves(log_service, state, &mut batch).await?;
         Ok(batch)
     }
 
     async fn add_leaves(
         &mut self,
-        context: &Context,
+        log_service: &LogService,
         state: &ControlState,
         batch: &mut EntryBatch,
     ) -> Result<(), LogError> {
         let (mut reads, mut outputs) = (Vec::new(), Vec::new());
         for (index, (entry, leaves)) in (batch.start.get_size()..).zip(&mut batch.entries) {
             if let LogEntry::ShardRoot(root) = entry {
-                reads.push(read_leaves(context, state, index, *root));
+                reads.push(read_leaves(log_service, state, index, *root));
                 outputs.push(leaves);
             }
         }
@@ -146,13 +147,13 @@ impl BatchBuilder {
 
 /// Returns the leaves of the tree whose `root` is entry `index`.
 async fn read_leaves(
-    context: &Context,
+    log_service: &LogService,
     state: &ControlState,
     index: u64,
     root: ShardRoot,
 ) -> Result<Vec<DatedLeaf>, LogError> {
     let history = state.transparency.get_trees(ShardId(root.shard));
-    let found = context.find_first_record::<ShardTree>(&history, |link| link.log_position >= index).await?;
+    let found = log_service.find_first_record::<ShardTree>(&history, |link| link.log_position >= index).await?;
     let (_, tree) = found
         .filter(|(link, _)| link.log_position == index)
         .ok_or_else(|| LogError::Corrupt(format!("shard {} has no tree for entry {index}", root.shard)))?;

@@ -12,15 +12,18 @@
 //! record, and no node keeps state that another could not reload.
 
 mod attestation;
-mod context;
 mod cosignatures;
 mod entry_batches;
 mod error;
+mod http_client;
+mod inbox;
 mod log_reader;
+mod log_service;
 mod logged_ranges;
 mod outages;
 mod prover;
 mod readings;
+mod record_format;
 mod records;
 mod relog;
 mod resumption;
@@ -32,12 +35,14 @@ mod statements;
 mod transparency;
 mod tree_builder;
 
-pub use attestation::{HttpClient, HttpResponse, MAX_CONFIDENTIAL_RESPONSE_BYTES};
-pub use context::Stats;
+pub use attestation::MAX_CONFIDENTIAL_RESPONSE_BYTES;
 pub use cosignatures::COSIGNATURE_TIMEOUT;
 pub use error::LogError;
+pub use http_client::{HttpClient, HttpResponse};
+pub use inbox::{Inbox, Submission};
 pub use log_reader::sign_head;
+pub use log_service::Stats;
 pub use logged_ranges::{LoggedRange, LoggedTree, LostTrees};
 pub use prover::{ProofRequest, RangeRequest};
-pub use sequencer::{Inbox, Round, Sequencer, Submission};
+pub use sequencer::{Round, Sequencer};
 pub use transparency::Transparency;

@@ -9,8 +9,8 @@ use cbb_merkle::merkle::{list_consistency_nodes, list_inclusion_nodes};
 use cbb_merkle::{Checkpoint, Frontier, Hash, LogEntry, Note};
 
 use crate::LogError;
-use crate::context::Context;
-use crate::records::Record;
+use crate::log_service::LogService;
+use crate::record_format::Record;
 use crate::sequencer::Round;
 
 /// Returns the checkpoint of `frontier`, which must be committed, signed with every active key.
@@ -31,15 +31,15 @@ pub fn sign_head(state: &ControlState) -> Note {
 
 /// A view of the log as one control state has it.
 pub(crate) struct LogReader<'a> {
-    pub context: &'a Context,
+    pub log_service: &'a LogService,
     pub state: Arc<ControlState>,
     /// The rounds read so far, by the log size that each reaches.
     rounds: BTreeMap<u64, Arc<Record<Round>>>,
 }
 
 impl<'a> LogReader<'a> {
-    pub fn new(context: &'a Context, state: Arc<ControlState>) -> Self {
-        Self { context, state, rounds: BTreeMap::new() }
+    pub fn new(log_service: &'a LogService, state: Arc<ControlState>) -> Self {
+        Self { log_service, state, rounds: BTreeMap::new() }
     }
 
     /// Returns the first round whose link satisfies the monotone `predicate`.
@@ -47,7 +47,7 @@ impl<'a> LogReader<'a> {
         &mut self,
         predicate: impl Fn(&RecordLink) -> bool,
     ) -> Result<Option<Arc<Record<Round>>>, LogError> {
-        let found = self.context.find_first_record::<Round>(&self.state.transparency.rounds, predicate).await?;
+        let found = self.log_service.find_first_record::<Round>(&self.state.transparency.rounds, predicate).await?;
         Ok(found.map(|(link, round)| self.rounds.entry(link.log_position).or_insert(round).clone()))
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cbb_control_state::{ControlState, History, RecordLink};
 use cbb_format::{Hash, SequenceRange, SequenceSet, ShardId, StreamKey};
 
-use crate::context::Context;
-use crate::records::{Record, RecordBody};
+use crate::log_service::LogService;
+use crate::record_format::{Record, RecordBody};
 use crate::sequencer::Round;
 use crate::shard_tree::{ShardTree, StreamLeaves};
 use crate::{LogError, Transparency};
@@ -56,7 +56,7 @@ fn is_permanent(error: &LogError) -> bool {
     matches!(error, LogError::Lost { .. } | LogError::Corrupt(_))
 }
 
-impl Context {
+impl LogService {
     async fn find_boundary<T: RecordBody>(
         &self,
         history: &History,

@@ -1,6 +1,7 @@
 //! Assembles the log proofs of a bundle.
 
 mod imported_logs;
+mod leader_reads;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -22,10 +23,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::LogError;
-use crate::context::Context;
 use crate::cosignatures::{AttestedCheckpoint, SizedCheckpoint};
 use crate::error::skip_lost;
 use crate::log_reader::{LogReader, sign_frontier};
+use crate::log_service::LogService;
+use crate::records::HEDGE_DELAY;
 use crate::rosters::RosterSource;
 use crate::search::CountIncreases;
 use crate::sequencer::{RequestRosters, Round};
@@ -35,8 +37,6 @@ const MAX_CONCURRENT_SHARDS: usize = 64;
 const MAX_CONCURRENT_ROUNDS: usize = 8;
 /// How long a replica may take to search its trees. On another node, each step of the search would transfer one.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same if this node is a replica too.
-const PEER_TIMEOUT: Duration = Duration::from_millis(100);
 const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
 const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
@@ -59,7 +59,7 @@ pub struct ProofRequest {
     pub site: Option<SiteId>,
     /// The roster is the first one logged at or after this time, or else the latest. It is not in the future.
     pub window_end_ns: i64,
-    /// The proofs have each leaf that overlaps one of these. A leaf may extend beyond them.
+    /// The proofs include each leaf that overlaps one of these ranges. A leaf may extend beyond the range.
     pub ranges: Vec<RangeRequest>,
     /// How long to wait until everything is logged and witnessed. What is still missing then is left
     /// out or unwitnessed, and the verifier says so.
@@ -67,11 +67,11 @@ pub struct ProofRequest {
 }
 
 /// The requested entries of one shard.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct ShardRanges(BTreeMap<(RobotId, ChainId), SequenceSet>);
 
 /// Asks a replica, which has the shard's trees, for the proofs of `ranges`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct ProveShard {
     history: Arc<History>,
     ranges: ShardRanges,
@@ -94,9 +94,10 @@ impl Rpc for ProveShard {
     type Response = Result<ShardReply, String>;
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, request: ProveShard| async move {
-        context.search_trees(request).await.map_err(|error| error.to_string())
+pub(crate) fn start(log_service: &Arc<LogService>) {
+    leader_reads::register_handlers(log_service);
+    log_service.register(|log_service, request: ProveShard| async move {
+        log_service.search_trees(request).await.map_err(|error| error.to_string())
     });
 }
 
@@ -107,7 +108,8 @@ impl ShardRanges {
     fn count_logged(&self, tree: &ShardTree) -> u128 {
         let count = |(_, row, requested): (_, &StreamLeaves, &SequenceSet)| {
             let logged = row.logged.0.iter().flat_map(SequenceSet::get_ranges);
-            let common = logged.flat_map(|logged| requested.get_ranges().iter().filter_map(|it| it.intersect(logged)));
+            let common =
+                logged.flat_map(|logged| requested.get_ranges().iter().filter_map(|range| range.intersect(logged)));
             common.map(|range| range.get_count()).sum::<u64>()
         };
         u128::from(tree.last_relog_number) << 64 | u128::from(self.join_streams(tree).map(count).sum::<u64>())
@@ -176,7 +178,8 @@ impl ShardRanges {
 
     fn iter_seals<'a>(&'a self, tree: &'a ShardTree) -> impl Iterator<Item = (RobotId, Seal)> {
         self.iter_leaves(tree).filter(|(.., leaf)| leaf.class == 0).filter_map(|(index, robot, leaf)| {
-            let mut reader = Reader::new("a logged seal", tree.seals.get(index as usize).filter(|it| !it.is_empty())?);
+            let mut reader =
+                Reader::new("a logged seal", tree.seals.get(index as usize).filter(|seal| !seal.is_empty())?);
             Some((robot, Seal::read(ChainId(leaf.chain), &mut reader).ok()?))
         })
     }
@@ -198,10 +201,10 @@ fn group_by_shard(state: &ControlState, ranges: &[RangeRequest]) -> BTreeMap<Sha
     shards
 }
 
-impl Context {
+impl LogService {
     pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
         let deadline = Instant::now() + request.timeout;
-        let state = self.wait_until_logged(request, deadline).await?;
+        let state = self.control.watch_disk_stalls(self.wait_until_logged(request, deadline)).await?;
         if state.transparency.is_suspended() {
             return Err(LogError::Suspended("it has no head to sign".to_owned()));
         }
@@ -209,33 +212,42 @@ impl Context {
             .into_iter()
             .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns, false));
         let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_collect::<Vec<_>>();
-        let mut roster_reader = LogReader::new(self, state.clone());
-        let (replies, roster) = futures::join!(searches, find_roster(&mut roster_reader, request));
+        let (replies, roster) = futures::join!(searches, self.request_roster(&state, request));
         let (mut shards, mut logged) = (Vec::new(), Vec::new());
         for reply in replies? {
             shards.extend(reply.proofs);
             logged.extend(reply.logged);
         }
         let roster = skip_lost(roster)?.flatten();
-        self.prefetch_rounds(&state, shards.iter().map(|proof| proof.log_index).collect()).await;
 
         let last_index =
             shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
-        self.wait_until_cosigned(last_index, deadline).await;
+        self.control.watch_disk_stalls(self.wait_until_cosigned(last_index, deadline)).await;
 
-        let mut assembler = Assembler::new(LogReader::new(self, self.control.get_state()));
+        let cosigned_state = self.control.get_state();
+        let mut proofs = self.request_paths(&cosigned_state, shards, roster).await?;
+        let unread_trees = self.add_statements(&cosigned_state, &mut proofs).await?;
+        self.request_relog(&state, logged, &proofs, &unread_trees).await;
+        self.add_imported_proofs(&state, request, &mut proofs).await;
+        Ok(proofs)
+    }
+
+    /// Groups `shards` and `roster` under the checkpoints of `state` that prove them, each with its path in the log.
+    async fn assemble_proofs(
+        &self,
+        state: Arc<ControlState>,
+        shards: Vec<ShardProof>,
+        roster: Option<RosterProof>,
+    ) -> Result<LogProofs, LogError> {
+        self.prefetch_rounds(&state, shards.iter().map(|proof| proof.log_index).collect()).await;
+        let mut assembler = Assembler::new(LogReader::new(self, state));
         assembler.add_shards(shards).await?;
         if let Some(proof) = roster {
             for (size, path) in skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default() {
                 assembler.get_checkpoint(size).rosters.push(RosterProof { path, ..proof.clone() });
             }
         }
-        let cosigned_state = assembler.reader.state.clone();
-        let mut proofs = assembler.finish().await?;
-        let unread_trees = self.add_statements(&cosigned_state, &mut proofs).await?;
-        self.request_relog(&state, logged, &proofs, &unread_trees).await;
-        self.add_imported_proofs(&state, request, &mut proofs).await;
-        Ok(proofs)
+        assembler.finish().await
     }
 
     /// Returns the time of the latest rosters that the witnesses have cosigned.
@@ -303,9 +315,13 @@ impl Context {
         }
     }
 
-    pub async fn list_leaves(&self, range: RangeRequest, time_ns: i64) -> Result<Vec<cbb_merkle::RangeLeaf>, LogError> {
+    pub async fn list_leaves(
+        &self,
+        ranges: &[RangeRequest],
+        time_ns: i64,
+    ) -> Result<Vec<cbb_merkle::RangeLeaf>, LogError> {
         let (state, mut leaves) = (self.control.get_state(), Vec::new());
-        for (shard, ranges) in group_by_shard(&state, &[range]) {
+        for (shard, ranges) in group_by_shard(&state, ranges) {
             let proofs = self.prove_shard(&state, shard, ranges, time_ns, false).await?.proofs;
             leaves.extend(proofs.into_iter().flat_map(|proof| proof.leaves).map(|proof| proof.leaf));
         }
@@ -334,17 +350,22 @@ impl Context {
     ) -> Result<ShardReply, LogError> {
         let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns, needs_seals };
         let replicas = state.shards.get(shard).map_or(&[][..], |shard| &shard.replicas);
+        let (local_node, late_nodes) = (self.mesh.get_node_id(), self.mesh.get_late_nodes());
         // The first live replica built the trees, and has the recent ones decoded and hashed.
-        for &node in replicas.iter().filter(|&&node| self.control.is_node_live(node)) {
-            if node == self.mesh.get_node_id() {
-                break;
+        let mut nodes = Vec::from_iter(replicas.iter().copied().filter(|&node| self.control.is_node_live(node)));
+        nodes.sort_by_cached_key(|&node| late_nodes.contains(node));
+        let request = &request;
+        let call = |node| async move {
+            match node == local_node {
+                true => Some(self.search_trees(request.clone()).await),
+                false => self.mesh.call(node, request, REPLICA_TIMEOUT).await.ok()?.ok().map(Ok),
             }
-            let timeout = if replicas.contains(&self.mesh.get_node_id()) { PEER_TIMEOUT } else { REPLICA_TIMEOUT };
-            if let Ok(Ok(proofs)) = self.mesh.call(node, &request, timeout).await {
-                return Ok(proofs);
-            }
+        };
+        let has_proofs = |replies: &[(_, Result<_, _>)]| replies.iter().any(|(_, result)| result.is_ok());
+        match late_nodes.collect_replies(&nodes, 1, HEDGE_DELAY, call, has_proofs).await.pop() {
+            Some((_, result)) => result,
+            None => self.search_trees(request.clone()).await,
         }
-        self.search_trees(request).await
     }
 
     async fn search_trees(&self, request: ProveShard) -> Result<ShardReply, LogError> {
@@ -379,16 +400,21 @@ impl Context {
             }
             Ok(reply)
         };
-        self.platform.run_blocking(WorkClass::Query, prove_trees).await
+        // On the query pool, this short job would wait for the decoding of records.
+        self.platform.run_blocking(WorkClass::Read, prove_trees).await
     }
 }
 
-/// Returns the roster of the request's site, still without its path in the log.
-async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Result<Option<RosterProof>, LogError> {
-    let (Some(site), Some(latest)) = (request.site, reader.state.transparency.roster_round) else {
+/// Returns the first roster of `site` from `window_end_ns` on, or else the latest, still without its path in the log.
+async fn find_roster(
+    mut reader: LogReader<'_>,
+    site: SiteId,
+    window_end_ns: i64,
+) -> Result<Option<RosterProof>, LogError> {
+    let Some(latest) = reader.state.transparency.roster_round else {
         return Ok(None);
     };
-    let is_late_enough = |link: &RecordLink| link.time_ns >= request.window_end_ns || link.number >= latest.number;
+    let is_late_enough = |link: &RecordLink| link.time_ns >= window_end_ns || link.number >= latest.number;
     let Some(first_round) = reader.find_round(is_late_enough).await? else {
         return Ok(None);
     };
@@ -398,17 +424,17 @@ async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Resu
             break;
         }
         let round = reader.read_round(next_index).await?;
-        if let Some(proof) = open_roster(reader.context, &round, site).await? {
+        if let Some(proof) = open_roster(reader.log_service, &round, site).await? {
             return Ok(Some(proof));
         }
         next_index = round.get_extension().get_indexes().end;
     }
     let latest_round = reader.read_round(latest.log_position - 1).await?;
-    open_roster(reader.context, &latest_round, site).await
+    open_roster(reader.log_service, &latest_round, site).await
 }
 
 pub(crate) async fn open_roster(
-    context: &Context,
+    log_service: &LogService,
     round: &Round,
     SiteId(site): SiteId,
 ) -> Result<Option<RosterProof>, LogError> {
@@ -422,12 +448,12 @@ pub(crate) async fn open_roster(
     let mut source = round.rosters.get(&site).cloned();
     if let Some(RosterSource::Round(address)) = source {
         // That round may be in the archive, and a hot window must be exportable without it.
-        let state = context.control.get_state();
+        let state = log_service.control.get_state();
         let encode = move || state.sites.get(SiteId(site)).map(|site| Roster::from_registry(&state, site).encode());
-        let current = context.platform.run_blocking(WorkClass::Query, encode).await;
+        let current = log_service.platform.run_blocking(WorkClass::Query, encode).await;
         source = match current.filter(|bytes| hash_roster(bytes) == commitment.digest) {
             Some(bytes) => Some(RosterSource::Inline(bytes.into())),
-            None => context.read_record::<Round>(address).await?.rosters.get(&site).cloned(),
+            None => log_service.read_record::<Round>(address).await?.rosters.get(&site).cloned(),
         };
     }
     let Some(RosterSource::Inline(roster)) = source else {
@@ -447,7 +473,7 @@ pub(crate) async fn open_roster(
 struct Assembler<'a> {
     reader: LogReader<'a>,
     checkpoints: BTreeMap<u64, CheckpointProofs>,
-    /// The result of [`Context::list_later_checkpoints`] for each size.
+    /// The result of [`LogService::list_later_checkpoints`] for each size.
     later_checkpoints: BTreeMap<u64, Vec<SizedCheckpoint>>,
 }
 
@@ -475,16 +501,16 @@ impl<'a> Assembler<'a> {
     /// witnessed checkpoint, which shows the earliest time, and later ones for the witnesses that
     /// missed it. An entry that is not witnessed is proven in the head of its own round.
     async fn prove_entry(&mut self, index: u64) -> Result<Vec<(u64, Vec<cbb_merkle::Hash>)>, LogError> {
-        let (context, state) = (self.reader.context, self.reader.state.clone());
+        let (log_service, state) = (self.reader.log_service, self.reader.state.clone());
         let history = state.transparency.get_attestations(AttestationKind::Cosignatures);
         let mut sizes = Vec::new();
         if let Some((first, attested)) =
-            context.find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index).await?
+            log_service.find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index).await?
         {
             let first = (first.log_position, attested);
             let later = match self.later_checkpoints.entry(first.0) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(context.list_later_checkpoints(&state, &first).await?),
+                Entry::Vacant(entry) => entry.insert(log_service.list_later_checkpoints(&state, &first).await?),
             };
             for (size, attested) in [first].into_iter().chain(later.clone()) {
                 sizes.push(self.add_checkpoint(size, || attested.note.clone()));
@@ -519,7 +545,7 @@ impl<'a> Assembler<'a> {
             if timestamped_size < size
                 && let Some((link, attested)) = self
                     .reader
-                    .context
+                    .log_service
                     .find_first_record::<AttestedCheckpoint>(&history, |link| link.log_position >= size)
                     .await?
             {

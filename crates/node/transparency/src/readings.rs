@@ -15,10 +15,10 @@ use cbb_platform::{TaskGroup, WorkClass};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::context::Context;
 use crate::cosignatures::Reading;
 use crate::entry_batches::BatchBuilder;
-use crate::outages::LogTask;
+use crate::log_service::LogService;
+use crate::outages::ERROR_GRACE_PERIOD;
 
 /// How long a record of cosignatures waits for the statements of a witness that has kept up so far.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -70,7 +70,7 @@ impl Feeds {
     /// for the next record, which continue those of the latest one, `recorded`.
     pub async fn collect_readings(
         &mut self,
-        context: &Arc<Context>,
+        log_service: &Arc<LogService>,
         state: &Arc<ControlState>,
         note: &Note,
         mut recorded: BTreeMap<String, Reading>,
@@ -82,7 +82,7 @@ impl Feeds {
         for (signer, witness) in readers {
             if note.signatures.iter().any(|line| line.names_key(&witness.key)) {
                 let target = Target { state: state.clone(), witness: witness.clone(), note: note.clone() };
-                let feed = self.0.entry(signer.clone()).or_insert_with(|| Feed::start(context, target.clone()));
+                let feed = self.0.entry(signer.clone()).or_insert_with(|| Feed::start(log_service, target.clone()));
                 feed.discard_recorded(recorded.get(&signer));
                 feed.target.send_replace(target);
                 awaited.push(feed.progress.clone());
@@ -90,9 +90,10 @@ impl Feeds {
         }
         let (size, deadline) = (Some(state.transparency.frontier.get_size()), Instant::now() + STATEMENT_TIMEOUT);
         for progress in &awaited {
-            let _ = timeout_at(deadline, progress.subscribe().wait_for(|it| it.is_behind || it.size >= size)).await;
+            let _ = timeout_at(deadline, progress.subscribe().wait_for(|state| state.is_behind || state.size >= size))
+                .await;
         }
-        awaited.iter().for_each(|progress| progress.send_modify(|it| it.is_behind = it.size < size));
+        awaited.iter().for_each(|progress| progress.send_modify(|progress| progress.is_behind = progress.size < size));
         for (signer, feed) in &self.0 {
             feed.discard_recorded(recorded.get(signer));
             let progress = feed.progress.borrow();
@@ -105,9 +106,9 @@ impl Feeds {
 }
 
 impl Feed {
-    fn start(context: &Arc<Context>, target: Target) -> Self {
+    fn start(log_service: &Arc<LogService>, target: Target) -> Self {
         let (target, progress, tasks) = (watch::Sender::new(target), watch::Sender::default(), TaskGroup::default());
-        tasks.spawn(run_feed(context.clone(), target.subscribe(), progress.clone()));
+        tasks.spawn(run_feed(log_service.clone(), target.subscribe(), progress.clone()));
         Self { target, progress, _tasks: tasks }
     }
 
@@ -121,17 +122,13 @@ impl Feed {
     }
 }
 
-/// Removes a task's failure from the status when the task ends.
-struct FailureGuard(Arc<Context>, LogTask);
-
-impl Drop for FailureGuard {
-    fn drop(&mut self) {
-        self.0.task_failures.clear_task(&self.1);
-    }
-}
-
-async fn run_feed(context: Arc<Context>, mut targets: watch::Receiver<Target>, progress: watch::Sender<Progress>) {
-    let guard = FailureGuard(context.clone(), LogTask::Reading(targets.borrow().witness.key.name().to_owned()));
+async fn run_feed(
+    log_service: Arc<LogService>,
+    mut targets: watch::Receiver<Target>,
+    progress: watch::Sender<Progress>,
+) {
+    let consequence = format!("witness {} has read no leaves", targets.borrow().witness.key.name());
+    let job = log_service.platform.jobs.register("witness_reading", consequence).with_grace_period(ERROR_GRACE_PERIOD);
     let (mut builder, mut changes) = (BatchBuilder::default(), progress.subscribe());
     loop {
         let _ = changes.wait_for(|progress| progress.statements.len() < MAX_PENDING_STATEMENTS).await;
@@ -142,8 +139,7 @@ async fn run_feed(context: Arc<Context>, mut targets: watch::Receiver<Target>, p
             }
             continue;
         }
-        let result = read_next_entries(&context, &mut builder, &target, first_index).await;
-        context.task_failures.note_result(guard.1.clone(), &result);
+        let result = job.run(read_next_entries(&log_service, &mut builder, &target, first_index)).await;
         let Ok((size, response)) = result else {
             sleep(RETRY_DELAY).await;
             continue;
@@ -154,7 +150,7 @@ async fn run_feed(context: Arc<Context>, mut targets: watch::Receiver<Target>, p
             progress.statements.extend(Vec::from_iter(response.statements.into_iter().filter(is_new)));
             (progress.size, progress.baseline) = (progress.size.max(Some(size)), Some(response.baseline));
             // Only a larger log gets another record.
-            context.inbox.lock().are_rosters_requested |= progress.is_behind;
+            log_service.inbox.lock().are_rosters_requested |= progress.is_behind;
             if first_index.is_some() {
                 progress.is_behind = size < target.state.transparency.frontier.get_size();
             }
@@ -164,22 +160,23 @@ async fn run_feed(context: Arc<Context>, mut targets: watch::Receiver<Target>, p
 
 /// Sends the next batch, or without a `first_index` asks where to start. Returns the index after the batch.
 async fn read_next_entries(
-    context: &Context,
+    log_service: &LogService,
     builder: &mut BatchBuilder,
     target: &Target,
     first_index: Option<u64>,
 ) -> Result<(u64, ReadResponse), String> {
     let log = &target.state.transparency;
     let Some(first_index) = first_index else {
-        let response = send_request(context, target, None).await?;
+        let response = send_request(log_service, target, None).await?;
         return Ok((choose_first_index(&response, log.settings.get_origin()).min(log.frontier.get_size()), response));
     };
-    let batch = builder.build_batch(context, &target.state, first_index).await.map_err(|error| error.to_string())?;
+    let batch =
+        builder.build_batch(log_service, &target.state, first_index).await.map_err(|error| error.to_string())?;
     if batch.entries.is_empty() {
-        return Ok((log.frontier.get_size(), send_request(context, target, None).await?));
+        return Ok((log.frontier.get_size(), send_request(log_service, target, None).await?));
     }
     let size = batch.start.get_size() + batch.entries.len() as u64;
-    Ok((size, send_request(context, target, Some(batch)).await?))
+    Ok((size, send_request(log_service, target, Some(batch)).await?))
 }
 
 /// Returns where to start with a witness of which no record says how far it has read.
@@ -190,23 +187,28 @@ fn choose_first_index(response: &ReadResponse, origin: &str) -> u64 {
     [0, baseline_size].into_iter().find(|start| next_index - start <= MAX_EARLIER_ENTRIES).unwrap_or(next_index)
 }
 
-async fn send_request(context: &Context, target: &Target, batch: Option<EntryBatch>) -> Result<ReadResponse, String> {
+async fn send_request(
+    log_service: &LogService,
+    target: &Target,
+    batch: Option<EntryBatch>,
+) -> Result<ReadResponse, String> {
     let (request, settings) =
         (ReadRequest { note: target.note.to_string(), batch }, &target.state.transparency.settings);
     let (signers, scope) =
         (settings.keys.iter().filter_map(|key| key.get_signer()), parse_log_scope(settings.get_origin()));
     let (signers, scope, key) = (Vec::from_iter(signers), scope.to_owned(), target.witness.key.clone());
-    let body = context.platform.run_blocking(WorkClass::Reserved, move || request.encode(&signers)).await;
+    let body = log_service.platform.run_blocking(WorkClass::Reserved, move || request.encode(&signers)).await;
     let url = format!("{}/{READ_ENTRIES_PATH}", target.witness.url.trim_end_matches('/'));
-    let response = timeout(REQUEST_TIMEOUT, context.http.post_confidential(&url, PublicKey(*key.public_key()), body));
+    let response =
+        timeout(REQUEST_TIMEOUT, log_service.http.post_confidential(&url, PublicKey(*key.public_key()), body));
     let body = response.await.map_err(|_| format!("no response within {REQUEST_TIMEOUT:?}"))??.into_body()?;
     let decode_response = move || {
         let response: ReadResponse =
             postcard::from_bytes(&body).map_err(|error| format!("invalid response: {error}"))?;
         // An invalid statement would make every bundle that has it invalid.
         let is_valid = (response.statements.iter().map(|(_, statement)| statement).chain([&response.baseline]))
-            .all(|it| it.key_id == key.compute_key_id() && it.is_signed_by(&key, &scope));
+            .all(|statement| statement.key_id == key.compute_key_id() && statement.is_signed_by(&key, &scope));
         is_valid.then_some(response).ok_or_else(|| "the response has a statement with an invalid signature".to_owned())
     };
-    context.platform.run_blocking(WorkClass::Reserved, decode_response).await
+    log_service.platform.run_blocking(WorkClass::Reserved, decode_response).await
 }

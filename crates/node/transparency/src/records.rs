@@ -1,8 +1,6 @@
 //! Saves the log's records as entries of recorder robots, reads them from any replica, and searches
 //! the skip lists that they form.
 
-use std::any::Any;
-use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,13 +11,15 @@ use cbb_format::limits::MAX_PAYLOAD_BYTES;
 use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, ShardId, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{Rpc, TrafficClass};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::LogError;
-use crate::context::Context;
+use crate::log_service::LogService;
+use crate::record_format::{Record, RecordBody};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a replica may take for a read of the log before the next one is asked too.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const CACHE_BYTES: usize = 64 << 20;
 /// About how much larger a decoded record is than its encoding, with the tree built from it.
 const DECODED_SIZE_FACTOR: usize = 4;
@@ -34,32 +34,6 @@ struct FragmentList {
     event_type: String,
     fragments: Vec<RecordAddress>,
 }
-
-/// The content of one kind of record.
-pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// The entry's type, which also names the version of the encoding.
-    const EVENT_TYPE: &'static str;
-    /// The types of earlier encodings, which lack up to three last fields. Each is a map, a list or a number.
-    const PREVIOUS_EVENT_TYPES: &'static [&'static str] = &[];
-}
-
-/// A record, with the history that precedes it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Record<T> {
-    pub history: History,
-    pub body: T,
-}
-
-impl<T> Deref for Record<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.body
-    }
-}
-
-/// Decoded records. A record never changes.
-pub(crate) type RecordCache = cbb_storage::WeightedCache<RecordAddress, Arc<dyn Any + Send + Sync>>;
 
 /// Asks a replica for the segment that holds a record. It answers `None` only if that is evidence of absence.
 #[derive(Serialize, Deserialize)]
@@ -76,22 +50,22 @@ impl Rpc for ReadSegment {
     type Response = Result<Option<Bytes>, String>;
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, ReadSegment { robot, address, epoch }| async move {
+pub(crate) fn start(log_service: &Arc<LogService>) {
+    log_service.register(|log_service, ReadSegment { robot, address, epoch }| async move {
         let is_up_to_date = || {
-            context.control.get_state().shards.get(address.shard).is_some_and(|shard| shard.epoch == epoch)
-                && context.replica.is_up_to_date(address.shard)
+            log_service.control.get_state().shards.get(address.shard).is_some_and(|shard| shard.epoch == epoch)
+                && log_service.replica.is_up_to_date(address.shard)
         };
         let was_up_to_date = is_up_to_date();
         let stream = StreamKey { robot, chain: address.chain, class: StreamClass::Sealed };
-        let page = context
+        let page = log_service
             .store
             .read_records(&stream, SequenceRange::new(address.sequence, address.sequence), usize::MAX)
             .await;
         match page.map_err(|error| error.to_string())?.records.pop() {
             Some(record) => Ok(Some(record.segment)),
             None if was_up_to_date && is_up_to_date() => Ok(None),
-            None => Err(format!("node {} is not up to date for epoch {epoch}", context.mesh.get_node_id())),
+            None => Err(format!("node {} is not up to date for epoch {epoch}", log_service.mesh.get_node_id())),
         }
     });
 }
@@ -117,7 +91,7 @@ pub(crate) fn decode_payload<T: RecordBody>(event_type: &str, payload: &[u8]) ->
     Ok((record.map_err(|error| error.to_string())?, payload.len() as u64))
 }
 
-impl Context {
+impl LogService {
     /// Saves `body` as the successor of `history`, in `shard`. It is part of the log only once the
     /// control state links to the returned address.
     pub async fn save_record<T: RecordBody>(
@@ -169,12 +143,12 @@ impl Context {
 
     async fn read_entry(&self, address: RecordAddress) -> Result<(String, Vec<u8>), LogError> {
         let bytes = self.fetch_segment(address).await?;
-        let entry = self.platform.run_blocking(WorkClass::Query, move || decode_entry(bytes, address)).await;
+        let entry = self.platform.run_blocking(WorkClass::Read, move || decode_entry(bytes, address)).await;
         entry.map_err(|error| LogError::Corrupt(format!("the entry at {address:?}: {error}")))
     }
 
-    /// Returns the shard for the log's own records: preferably one of this node, and another after
-    /// each failure. There is none until a robot is enrolled.
+    /// Returns the shard for the log's own records. The first choice is a shard of this node, and each increase of
+    /// `failure_count` selects the next shard. Returns `None` until a robot is enrolled.
     pub fn choose_log_shard(&self, failure_count: usize) -> Option<ShardId> {
         let state = self.control.get_state();
         let shards = state.shards.iter_node(self.mesh.get_node_id()).chain(state.shards.iter());
@@ -189,7 +163,7 @@ impl Context {
         }
         let (event_type, payload) = self.read_payload(address).await?;
         let decode = move || decode_payload::<T>(&event_type, &payload);
-        let decoded = self.platform.run_blocking(WorkClass::Query, decode).await;
+        let decoded = self.platform.run_blocking(WorkClass::Read, decode).await;
         let (record, encoded_length) =
             decoded.map_err(|error| LogError::Corrupt(format!("{} at {address:?}: {error}", T::EVENT_TYPE)))?;
         let record = Arc::new(record);
@@ -217,11 +191,17 @@ impl Context {
         let shard = state.shards.get(address.shard).ok_or(LogError::Lost { address })?;
         let request = ReadSegment { robot: shard.recorder_robot, address, epoch: shard.epoch };
         let mut nodes = Vec::from_iter(shard.list_nodes());
-        nodes.sort_by_key(|&node| (node != self.mesh.get_node_id(), !self.control.is_node_live(node)));
+        let (request, late_nodes) = (&request, self.mesh.get_late_nodes());
+        nodes.sort_by_cached_key(|&node| {
+            (!self.control.is_node_live(node), late_nodes.contains(node), node != self.mesh.get_node_id())
+        });
+        let call = |node| async move {
+            Some(self.mesh.call(node, request, READ_TIMEOUT).await.map_err(|error| error.to_string()).flatten())
+        };
+        let has_segment = |replies: &[(_, _)]| replies.iter().any(|(_, reply)| matches!(reply, Ok(Some(_))));
         let mut error = LogError::Lost { address };
-        for node in nodes {
-            let response = self.mesh.call(node, &request, READ_TIMEOUT).await;
-            match response.map_err(|error| error.to_string()).flatten() {
+        for (node, reply) in late_nodes.collect_replies(&nodes, 1, HEDGE_DELAY, call, has_segment).await {
+            match reply {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Ok(None) => {}
                 Err(_) if self.control.is_declared_lost(node) => {}

@@ -10,11 +10,9 @@ use cbb_merkle::{Hash, LogProofs};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::log_service::{LogService, StreamRanges};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
-
-pub(crate) type StreamRanges = BTreeMap<StreamKey, SequenceSet>;
 
 /// Asks a shard's primary to add leaves over `ranges` to its next tree.
 #[derive(Serialize, Deserialize)]
@@ -29,9 +27,9 @@ impl Rpc for RequestRelog {
     type Response = ();
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, RequestRelog { shard, ranges }| async move {
-        let mut requests = context.relog_requests.lock();
+pub(crate) fn start(log_service: &Arc<LogService>) {
+    log_service.register(|log_service, RequestRelog { shard, ranges }| async move {
+        let mut requests = log_service.relog_requests.lock();
         for (stream, sequences) in ranges {
             let requested = requests.entry(shard).or_default().entry(stream).or_default();
             sequences.get_ranges().iter().for_each(|&range| requested.insert(range));
@@ -39,7 +37,7 @@ pub(crate) fn start(context: &Arc<Context>) {
     });
 }
 
-impl Context {
+impl LogService {
     /// Requests new leaves for the part of `logged` that `proofs` lack, or have only in `unread_trees`.
     /// If a request fails, the next export repeats it.
     pub async fn request_relog(

@@ -18,11 +18,12 @@ use cbb_storage::StoreError;
 use serde::{Deserialize, Serialize};
 
 use crate::LogError;
-use crate::context::Context;
 use crate::cosignatures::AttestedCheckpoint;
 use crate::error::skip_lost;
 use crate::log_reader::LogReader;
-use crate::records::{Record, RecordBody, decode_entry, decode_payload};
+use crate::log_service::LogService;
+use crate::record_format::{Record, RecordBody};
+use crate::records::{decode_entry, decode_payload};
 use crate::sequencer::Round;
 use crate::shard_tree::ShardTree;
 
@@ -63,12 +64,12 @@ impl Rpc for ListLastRecords {
     type Response = Result<LastRecords, String>;
 }
 
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, ListLastRecords { shard, robot, version }| async move {
-        if context.control.get_state().version < version || !context.replica.is_up_to_date(shard) {
-            return Err(format!("node {} is recovering", context.mesh.get_node_id()));
+pub(crate) fn start(log_service: &Arc<LogService>) {
+    log_service.register(|log_service, ListLastRecords { shard, robot, version }| async move {
+        if log_service.control.get_state().version < version || !log_service.replica.is_up_to_date(shard) {
+            return Err(format!("node {} is recovering", log_service.mesh.get_node_id()));
         }
-        context.scan_chains(shard, robot).await.map_err(|error| error.to_string())
+        log_service.scan_chains(shard, robot).await.map_err(|error| error.to_string())
     });
 }
 
@@ -146,7 +147,8 @@ impl Positioned for AttestedCheckpoint {
         let Checkpoint { origin, size, root } = checkpoint.map_err(|error| LogError::Corrupt(error.to_string()))?;
         let log = &reader.state.transparency;
         let is_trusted = log.settings.keys.iter().any(|key| key.verifier_key.name() == origin);
-        let round = reader.context.find_first_record::<Round>(&log.rounds, |link| link.log_position >= size).await?;
+        let round =
+            reader.log_service.find_first_record::<Round>(&log.rounds, |link| link.log_position >= size).await?;
         let round =
             round.filter(|(_, round)| is_trusted && round.get_extension().compute_frontier().compute_root() == root);
         Ok(round.map(|(link, _)| (size, link.time_ns)))
@@ -161,7 +163,7 @@ struct HeadSearch<'a> {
 
 impl HeadSearch<'_> {
     async fn read_surviving<T: RecordBody>(&self, address: RecordAddress) -> Result<Option<Arc<Record<T>>>, LogError> {
-        skip_lost(self.reader.context.read_record(address).await)
+        skip_lost(self.reader.log_service.read_record(address).await)
     }
 
     fn list_last_addresses(&self, kind: HistoryKind) -> Vec<RecordAddress> {
@@ -171,7 +173,7 @@ impl HeadSearch<'_> {
     fn set_rounds(&mut self, rounds: &History) {
         let mut state = self.reader.state.clone();
         Arc::make_mut(&mut state).transparency.rounds = Arc::new(rounds.clone());
-        self.reader = LogReader::new(self.reader.context, state);
+        self.reader = LogReader::new(self.reader.log_service, state);
     }
 
     /// Returns the most recent rounds among those that have the most recently cosigned one. What only other rounds
@@ -271,10 +273,10 @@ impl HeadSearch<'_> {
     }
 }
 
-impl Context {
+impl LogService {
     async fn scan_chains(&self, shard: ShardId, robot: RobotId) -> Result<LastRecords, StoreError> {
         let (mut chains, logs) = (Vec::new(), self.control.get_state().imports.logs.clone());
-        // The trees in a relocated chain are those of another shard.
+        // The trees in a relocated chain belong to another shard.
         let is_relocated = |chain| logs.get_location(&chain).is_some_and(|location| location.is_relocated);
         for status in self.store.list_streams(robot).into_iter().filter(|status| !is_relocated(status.key.chain)) {
             let Some(last) = status.ranges.last().map(|range| range.sequences.last) else { continue };

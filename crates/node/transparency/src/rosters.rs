@@ -83,7 +83,7 @@ impl RosterLogger {
     }
 
     /// Notes that the result of the last [`Self::append_rosters`] is saved at `address`.
-    pub fn note_saved_round(&mut self, address: RecordAddress) {
+    pub fn record_saved_round(&mut self, address: RecordAddress) {
         for site in self.inlined_sites.drain(..) {
             self.sites.entry(site).and_modify(|roster| roster.source = RosterSource::Round(address));
         }

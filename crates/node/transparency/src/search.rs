@@ -8,10 +8,10 @@ use cbb_format::{ChainId, ShardId, SiteId, StreamClass};
 use futures::future::join_all;
 
 use crate::LogError;
-use crate::context::Context;
 use crate::cosignatures::AttestedCheckpoint;
 use crate::error::skip_lost;
-use crate::records::Record;
+use crate::log_service::LogService;
+use crate::record_format::Record;
 use crate::sequencer::Round;
 use crate::shard_tree::ShardTree;
 
@@ -66,14 +66,14 @@ impl IncreaseSearch {
     }
 }
 
-/// The result of [`Context::find_count_increases`].
+/// The result of [`LogService::find_count_increases`].
 pub(crate) struct CountIncreases {
     pub trees: Vec<(RecordLink, Arc<Record<ShardTree>>)>,
     /// The trees that could not be read, but may return. The count can also increase at or before them.
     pub failures: Vec<(RecordLink, LogError)>,
 }
 
-impl Context {
+impl LogService {
     /// Returns the trees of `history` at which `count_entries` increases, oldest first.
     pub async fn find_count_increases(
         &self,

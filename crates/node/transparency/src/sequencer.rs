@@ -8,22 +8,23 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cbb_control_state::{
-    Command, ControlState, FindingRecord, LogAdvance, PendingChange, RecordAddress, RecordLink, TransparencyCommand,
+    Command, ControlState, FindingRecord, LogAdvance, PendingChange, RecordAddress, TransparencyCommand,
 };
 use cbb_format::ShardId;
-use cbb_merkle::{Extension, Frontier, LogEntry, ShardRoot};
+use cbb_merkle::{Extension, Frontier, LogEntry};
 use cbb_platform::Platform;
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::LogError;
-use crate::context::{Context, create_timer};
-use crate::outages::LogTask;
-use crate::records::RecordBody;
+use crate::inbox::{Inbox, Submission};
+use crate::log_service::{LogService, create_timer};
+use crate::outages::ERROR_GRACE_PERIOD;
+use crate::record_format::RecordBody;
 use crate::rosters::{RosterLogger, RosterSource};
 
-/// When a primary dies, its data waits this long twice (`journal/transparency-log.md`). A tick without entries costs nothing.
+/// When a primary dies, its data waits this long twice (`journal/decisions/transparency-log.md`). A tick without entries costs nothing.
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the findings of one round, and likewise its registry changes.
 const MAX_DESCRIPTION_BYTES_PER_ROUND: usize = 1 << 20;
@@ -55,20 +56,6 @@ impl Round {
     }
 }
 
-/// Asks the leader to log a saved tree as the successor of `previous`.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Submission {
-    pub previous: Option<RecordLink>,
-    pub address: RecordAddress,
-    pub root: ShardRoot,
-}
-
-impl Rpc for Submission {
-    const METHOD: &'static str = "log.submit_tree";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    type Response = ();
-}
-
 /// Asks the leader to log the rosters in its next round, because an export waits for them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RequestRosters;
@@ -79,55 +66,49 @@ impl Rpc for RequestRosters {
     type Response = ();
 }
 
-/// The requests for the next round: at most one tree for each shard.
-#[derive(Default)]
-pub struct Inbox {
-    pub submissions: BTreeMap<ShardId, Submission>,
-    pub(crate) are_rosters_requested: bool,
-}
-
-pub(crate) fn start(context: &Arc<Context>) {
-    context.register(|context, submission: Submission| async move {
-        context.inbox.lock().submissions.insert(submission.address.shard, submission);
+pub(crate) fn start(log_service: &Arc<LogService>) {
+    log_service.register(|log_service, submission: Submission| async move {
+        log_service.inbox.lock().submissions.insert(submission.address.shard, submission);
     });
-    context.register(|context, RequestRosters| async move { context.inbox.lock().are_rosters_requested = true });
-    let context_of_task = context.clone();
-    context.tasks.spawn(async move {
-        let context = context_of_task;
+    log_service
+        .register(|log_service, RequestRosters| async move { log_service.inbox.lock().are_rosters_requested = true });
+    let context_of_task = log_service.clone();
+    log_service.tasks.spawn(async move {
+        let log_service = context_of_task;
         let (mut sequencer, mut failure_count) = (Sequencer::default(), 0);
         let mut timer = create_timer(ROUND_INTERVAL);
+        let job = log_service.platform.jobs.register("log_sequencer", "the transparency log has stopped");
+        let job = job.with_grace_period(ERROR_GRACE_PERIOD);
         loop {
             timer.tick().await;
-            if !context.control.is_leader() {
+            if !log_service.control.is_leader() {
                 // Releases the state that it compares against.
                 sequencer = Sequencer::default();
-                context.task_failures.clear_task(&LogTask::Sequencer);
-            } else if let Some(shard) = context.choose_log_shard(failure_count) {
-                let result = append_round(&context, shard, &mut sequencer).await;
-                context.task_failures.note_result(LogTask::Sequencer, &result);
-                if let Err(error) = result {
-                    failure_count += usize::from(matches!(error, LogError::Save(_)));
-                    tracing::warn!(%error, "cannot extend the transparency log");
-                }
+                job.clear_failure();
+            } else if let Some(shard) = log_service.choose_log_shard(failure_count)
+                && let Err(error) = job.run(append_round(&log_service, shard, &mut sequencer)).await
+            {
+                failure_count += usize::from(matches!(error, LogError::Save(_)));
+                tracing::warn!(%error, "cannot extend the transparency log");
             }
         }
     });
 }
 
-async fn append_round(context: &Context, shard: ShardId, sequencer: &mut Sequencer) -> Result<(), LogError> {
-    let inbox = std::mem::take(&mut *context.inbox.lock());
-    let (time_ns, state) = (context.get_time(), context.control.get_state());
+async fn append_round(log_service: &LogService, shard: ShardId, sequencer: &mut Sequencer) -> Result<(), LogError> {
+    let inbox = std::mem::take(&mut *log_service.inbox.lock());
+    let (time_ns, state) = (log_service.get_time(), log_service.control.get_state());
     if state.transparency.is_suspended() {
-        let head = Box::new(context.find_surviving_head(&state).await?);
-        return Ok(context
+        let head = Box::new(log_service.find_surviving_head(&state).await?);
+        return Ok(log_service
             .control
             .propose(Command::Transparency(TransparencyCommand::Resume(head)))
             .await
             .map(drop)?);
     }
-    let save_round = |round| context.save_record(shard, &state.transparency.rounds, round);
-    if let Some(command) = sequencer.prepare_round(&context.platform, &state, time_ns, inbox, save_round).await? {
-        context.control.propose(command).await?;
+    let save_round = |round| log_service.save_record(shard, &state.transparency.rounds, round);
+    if let Some(command) = sequencer.prepare_round(&log_service.platform, &state, time_ns, inbox, save_round).await? {
+        log_service.control.propose(command).await?;
     }
     Ok(())
 }
@@ -177,7 +158,7 @@ impl Sequencer {
         let (frontier, has_rosters) = (round.get_extension().compute_frontier(), !round.rosters.is_empty());
         let address = save_round(round).await?;
         if has_rosters {
-            self.roster_logger.note_saved_round(address);
+            self.roster_logger.record_saved_round(address);
         }
         let trees = submissions.iter().map(|submission| log.abbreviate_address(submission.address)).collect();
         let advance = LogAdvance {
@@ -197,11 +178,11 @@ impl Sequencer {
 /// Returns the first of `descriptions` that fit one round.
 fn take_descriptions(descriptions: impl Iterator<Item = String>) -> Vec<String> {
     let mut byte_count = 0;
-    let has_room = |description: &String| {
+    let has_capacity = |description: &String| {
         byte_count += description.len();
         byte_count <= MAX_DESCRIPTION_BYTES_PER_ROUND
     };
-    descriptions.take_while(has_room).collect()
+    descriptions.take_while(has_capacity).collect()
 }
 
 fn describe_finding(FindingRecord { id, finding, .. }: &FindingRecord) -> String {

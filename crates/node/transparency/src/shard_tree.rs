@@ -12,7 +12,7 @@ use cbb_merkle::merkle::MerkleTree;
 use cbb_merkle::{Hash, RangeLeaf, ShardRoot};
 use serde::{Deserialize, Serialize};
 
-use crate::records::RecordBody;
+use crate::record_format::RecordBody;
 
 /// A [`RangeLeaf`] without the fields that its stream implies.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,7 +161,7 @@ pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<
     for summary in summaries {
         let continued_leaf = open_leaf.filter(|(first, last)| {
             last.range.is_continued_by(&summary.range)
-                && ![*last, summary].iter().any(|it| it.flags.intersects(SummaryFlags::EXPIRED))
+                && ![*last, summary].iter().any(|neighbour| neighbour.flags.intersects(SummaryFlags::EXPIRED))
                 && !held.has_fork_in(SequenceRange::new(last.range.sequences.first, summary.range.sequences.last))
                 && summary.zones[..] == [NameHash::new(&last.last_zone)]
                 && summary.last.boot == first.first.boot

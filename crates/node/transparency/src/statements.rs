@@ -7,10 +7,10 @@ use cbb_control_state::{AttestationKind, ControlState};
 use cbb_merkle::{FirstLeaf, Hash, LogProofs, RangeLeaf, SignedStatement, Statement};
 
 use crate::LogError;
-use crate::context::Context;
 use crate::cosignatures::AttestedCheckpoint;
 use crate::error::skip_lost;
-use crate::records::Record;
+use crate::log_service::LogService;
+use crate::record_format::Record;
 
 /// A witness that keeps up states an entry in the first record that it cosigns after the entry, or in the next ones.
 const MAX_SEARCHED_RECORDS: usize = 4;
@@ -18,7 +18,7 @@ const MAX_SEARCHED_RECORDS: usize = 4;
 /// Returns the statements of `signer` about entry `index` that `record` has.
 fn list_statements<'a>(record: &'a AttestedCheckpoint, signer: &str, index: u64) -> &'a [(u64, SignedStatement)] {
     let all = record.readings.get(signer).map_or(&[][..], |reading| &reading.statements);
-    &all[all.partition_point(|it| it.0 < index)..all.partition_point(|it| it.0 <= index)]
+    &all[all.partition_point(|statement| statement.0 < index)..all.partition_point(|statement| statement.0 <= index)]
 }
 
 fn is_entry_read(statements: &[(u64, SignedStatement)]) -> bool {
@@ -52,7 +52,7 @@ fn select_statements<'a>(
     selected
 }
 
-impl Context {
+impl LogService {
     /// Adds the statements about the entries of `proofs`. Returns the leaf hashes of the shard trees that have too
     /// few statements which a bundle can use, and that a witness has passed without one. Their ranges must be logged
     /// again, because the other witnesses can be down.
@@ -65,8 +65,10 @@ impl Context {
         // For each log index: the entry's leaf hash, its leaves, and the origins of its checkpoints.
         let mut entries = BTreeMap::<u64, (Hash, BTreeSet<RangeLeaf>, BTreeSet<&str>)>::new();
         for checkpoint in proofs.checkpoints.iter().filter(|_| !latest.readings.is_empty()) {
-            let shards = checkpoint.shards.iter().map(|it| (it.log_index, it.compute_leaf_hash(), &it.leaves[..]));
-            let rosters = checkpoint.rosters.iter().map(|it| (it.log_index, it.compute_leaf_hash(), &[][..]));
+            let shards =
+                checkpoint.shards.iter().map(|shard| (shard.log_index, shard.compute_leaf_hash(), &shard.leaves[..]));
+            let rosters =
+                checkpoint.rosters.iter().map(|roster| (roster.log_index, roster.compute_leaf_hash(), &[][..]));
             for (index, hash, leaves) in shards.chain(rosters) {
                 let entry = entries.entry(index).or_insert((hash, BTreeSet::new(), BTreeSet::new()));
                 entry.1.extend(leaves.iter().map(|proof| proof.leaf));
@@ -102,7 +104,9 @@ impl Context {
             }
         }
         // After an unreadable record, the readings lack each witness that has been absent since.
-        for signer in readers.iter().map(|key| key.format_signer()).filter(|it| !latest.readings.contains_key(it)) {
+        for signer in
+            readers.iter().map(|key| key.format_signer()).filter(|signer| !latest.readings.contains_key(signer))
+        {
             for (&index, (hash, leaves, _)) in &entries {
                 let Some(record) = self.find_first_reading(state, &signer, index).await else { continue };
                 statements

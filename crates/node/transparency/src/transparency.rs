@@ -14,13 +14,13 @@ use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
 
-use crate::context::Context;
 use crate::log_reader::LogReader;
+use crate::log_service::LogService;
 use crate::{HttpClient, LogError, ProofRequest, Stats, attestation, records, sequencer, tree_builder};
 
 /// A node's part in the transparency log. Clones share it.
 #[derive(Clone)]
-pub struct Transparency(pub(crate) Arc<Context>);
+pub struct Transparency(pub(crate) Arc<LogService>);
 
 impl Transparency {
     /// Starts the tasks of the log. `http` is used only if witnesses or timestamps are configured.
@@ -32,14 +32,14 @@ impl Transparency {
         replica: Replica,
         http: Arc<dyn HttpClient>,
     ) -> Self {
-        let context = Arc::new(Context {
+        let log_service = Arc::new(LogService {
             platform,
             mesh,
             control,
             store,
             replica,
             http,
-            cache: records::RecordCache::new(records::CACHE_BYTES),
+            cache: crate::record_format::RecordCache::new(records::CACHE_BYTES),
             inbox: Default::default(),
             unlogged_counts: Default::default(),
             relog_requests: Default::default(),
@@ -47,19 +47,18 @@ impl Transparency {
             consistent_witnesses: Default::default(),
             is_history_witnessed: Default::default(),
             outages: Default::default(),
-            task_failures: Default::default(),
             stats: Default::default(),
             tasks: Default::default(),
         });
-        records::start(&context);
-        crate::prover::start(&context);
-        crate::relog::start(&context);
-        crate::resumption::start(&context);
-        crate::cosignatures::start(&context);
-        sequencer::start(&context);
-        attestation::start(&context);
-        context.tasks.spawn(tree_builder::supervise_shards(context.clone()));
-        Self(context)
+        records::start(&log_service);
+        crate::prover::start(&log_service);
+        crate::relog::start(&log_service);
+        crate::resumption::start(&log_service);
+        crate::cosignatures::start(&log_service);
+        sequencer::start(&log_service);
+        attestation::start(&log_service);
+        log_service.tasks.spawn(tree_builder::supervise_shards(log_service.clone()));
+        Self(log_service)
     }
 
     /// Stops the tasks. Other nodes take over their work.
@@ -89,13 +88,13 @@ impl Transparency {
         self.0.find_witnessed_roster_time().await
     }
 
-    /// Returns the leaves that overlap `range`. The search starts with the trees of `time_ns`.
+    /// Returns the leaves that overlap `ranges`. The search starts with the trees of `time_ns`.
     pub async fn list_leaves(
         &self,
-        range: crate::RangeRequest,
+        ranges: &[crate::RangeRequest],
         time_ns: i64,
     ) -> Result<Vec<cbb_merkle::RangeLeaf>, LogError> {
-        self.0.list_leaves(range, time_ns).await
+        self.0.list_leaves(ranges, time_ns).await
     }
 
     /// Returns the seals that end the leaves which overlap `ranges`, as far as the trees from about `time_ns` have them.
@@ -134,13 +133,11 @@ impl Transparency {
         self.0.unlogged_counts.lock().values().sum()
     }
 
-    /// Describes each witness or timestamp authority that fails, if this node is the leader, and each task
-    /// of this node that keeps data from being attested.
+    /// Describes each witness or timestamp authority that fails, if this node is the leader.
     pub fn list_attestation_failures(&self) -> Vec<String> {
         let control = &self.0.control;
-        let failures =
-            control.is_leader().then(|| self.0.outages.list_failures(&control.get_state().transparency.settings));
-        [failures.unwrap_or_default(), self.0.task_failures.list_failures()].concat()
+        let settings = &control.get_state().transparency.settings;
+        if control.is_leader() { self.0.outages.list_failures(settings) } else { Vec::new() }
     }
 
     /// Returns whether a witness can yet reveal that the cluster was rolled back before this node's start.

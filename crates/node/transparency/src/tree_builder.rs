@@ -17,10 +17,9 @@ use cbb_storage::{Store, StoreError, StreamStatus};
 use futures::{StreamExt, stream};
 
 use crate::LogError;
-use crate::context::{Context, create_timer};
-use crate::outages::LogTask;
-use crate::relog::StreamRanges;
-use crate::sequencer::Submission;
+use crate::inbox::Submission;
+use crate::log_service::{LogService, StreamRanges, create_timer};
+use crate::outages::ERROR_GRACE_PERIOD;
 use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge_segments};
 
 /// With the sequencer's interval, this bounds the time from saving data to its checkpoint.
@@ -44,35 +43,35 @@ const MAX_CONCURRENT_READS: usize = 8;
 const MAX_LOG_DELAY_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
 
 /// Keeps one task running for each shard of which this node is the primary, or whose log has stalled.
-pub(crate) async fn supervise_shards(context: Arc<Context>) {
+pub(crate) async fn supervise_shards(log_service: Arc<LogService>) {
     let mut timer = create_timer(PRIMARY_CHECK_INTERVAL);
     // For each shard: its latest tree, and when this node first saw that tree or last took over.
     let mut latest_trees = BTreeMap::new();
     loop {
         let now = timer.tick().await;
-        let (state, previous_trees) = (context.control.get_state(), std::mem::take(&mut latest_trees));
-        for shard in state.shards.iter_node(context.mesh.get_node_id()) {
+        let (state, previous_trees) = (log_service.control.get_state(), std::mem::take(&mut latest_trees));
+        for shard in state.shards.iter_node(log_service.mesh.get_node_id()) {
             let latest = state.transparency.get_trees(shard.id).get_latest();
             let since = match previous_trees.get(&shard.id) {
                 Some(&(tree, since)) if tree == latest => since,
                 _ => now,
             };
-            let delay = if context.replica.is_overloaded() { OVERLOADED_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
+            let delay = if log_service.replica.is_overloaded() { OVERLOADED_TAKEOVER_DELAY } else { TAKEOVER_DELAY };
             let is_stalled = now >= since + delay;
             latest_trees.insert(shard.id, (latest, if is_stalled { now } else { since }));
-            if (is_stalled || context.replica.is_primary(shard.id))
-                && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
+            if (is_stalled || log_service.replica.is_primary(shard.id))
+                && let Entry::Vacant(entry) = log_service.unlogged_counts.lock().entry(shard.id)
             {
                 entry.insert(0);
-                let builder = TreeBuilder { context: context.clone(), shard: shard.id };
-                context.tasks.spawn(builder.run());
+                let builder = TreeBuilder { log_service: log_service.clone(), shard: shard.id };
+                log_service.tasks.spawn(builder.run());
             }
         }
     }
 }
 
 struct TreeBuilder {
-    context: Arc<Context>,
+    log_service: Arc<LogService>,
     shard: ShardId,
 }
 
@@ -90,11 +89,12 @@ impl TreeBuilder {
     /// Logs what is saved, and repeats that while this node is the primary.
     async fn run(self) {
         let mut timer = create_timer(TREE_INTERVAL);
+        let consequence = format!("the transparency log of shard {} has stopped", self.shard);
+        let job =
+            self.log_service.platform.jobs.register("log_tree", consequence).with_grace_period(ERROR_GRACE_PERIOD);
         loop {
             timer.tick().await;
-            let result = self.log_saved_ranges().await;
-            self.context.task_failures.note_result(LogTask::TreeBuilder(self.shard), &result);
-            match result {
+            match job.run(self.log_saved_ranges()).await {
                 Ok(true) => {
                     timer.reset_immediately();
                     continue;
@@ -104,25 +104,24 @@ impl TreeBuilder {
                     tracing::warn!(shard = %self.shard, %error, "cannot build a shard tree")
                 }
             }
-            if !self.context.replica.is_primary(self.shard) {
+            if !self.log_service.replica.is_primary(self.shard) {
                 break;
             }
-            self.context.replica.yield_to_live_segments().await;
+            self.log_service.replica.yield_to_live_segments().await;
         }
-        self.context.task_failures.clear_task(&LogTask::TreeBuilder(self.shard));
-        self.context.unlogged_counts.lock().remove(&self.shard);
+        self.log_service.unlogged_counts.lock().remove(&self.shard);
     }
 
     /// Builds and commits one tree, if there is anything to log. Returns whether work remains.
     async fn log_saved_ranges(&self) -> Result<bool, LogError> {
-        let context = self.context.clone();
-        let state = context.control.get_state();
+        let log_service = self.log_service.clone();
+        let state = log_service.control.get_state();
         if state.transparency.is_suspended() {
             return Ok(false);
         }
         let history = state.transparency.get_trees(self.shard);
         let (mut streams, mut last_relog_number) = self.load_logged_ranges(&state, &history).await?;
-        let unproven = context.relog_requests.lock().remove(&self.shard).unwrap_or_default();
+        let unproven = log_service.relog_requests.lock().remove(&self.shard).unwrap_or_default();
         if !unproven.is_empty() {
             tracing::warn!(shard = %self.shard, stream_count = unproven.len(), "logging ranges without a proof again");
             last_relog_number = get_next_number(&history);
@@ -130,9 +129,9 @@ impl TreeBuilder {
         let statuses = self.iter_streams(&state);
         let work: Vec<_> = statuses.filter_map(|status| find_unlogged_ranges(status, &streams, &unproven)).collect();
         let unlogged_count = work.iter().map(|(_, _, unlogged)| unlogged.get_count()).sum();
-        context.unlogged_counts.lock().insert(self.shard, unlogged_count);
+        log_service.unlogged_counts.lock().insert(self.shard, unlogged_count);
         let mut results = stream::iter(work)
-            .map(|(status, held, unlogged)| read_available_leaves(&context.store, status, held, unlogged))
+            .map(|(status, held, unlogged)| read_available_leaves(&log_service.store, status, held, unlogged))
             .buffered(MAX_CONCURRENT_READS);
 
         let (mut leaf_count, mut has_more) = (0, false);
@@ -157,20 +156,22 @@ impl TreeBuilder {
         if leaf_count == 0 {
             return Ok(false);
         }
-        let tree = ShardTree::new(self.shard, context.get_time(), last_relog_number, streams.into_values().collect());
+        let tree =
+            ShardTree::new(self.shard, log_service.get_time(), last_relog_number, streams.into_values().collect());
         // A fork or a lost proof makes the builder log old segments again, so their receipts show no delay.
         let is_new = |row: &&StreamLeaves| row.logged.0.len() == 1 && !unproven.contains_key(&row.stream);
         let new_leaves = tree.streams.iter().filter(is_new).flat_map(|row| &row.leaves);
         let first_receipt = new_leaves.map(|leaf| leaf.first_received_ns).min().unwrap_or(i64::MAX);
         // A storm starves the background class for longer than a checkpoint may take.
-        let (root, tree) = context.platform.run_blocking(WorkClass::Reserved, move || (tree.get_root(), tree)).await;
-        let address = context.save_record(self.shard, &history, tree).await?;
+        let (root, tree) =
+            log_service.platform.run_blocking(WorkClass::Reserved, move || (tree.get_root(), tree)).await;
+        let address = log_service.save_record(self.shard, &history, tree).await?;
         if self.commit_tree(Submission { previous: history.get_latest(), address, root }).await {
-            context.stats.leaf_count.fetch_add(leaf_count as u64, Ordering::Relaxed);
-            let delay_ns = context.platform.clock.get_wall_time().saturating_sub(first_receipt).max(0);
-            context.stats.max_delay_ms.fetch_max(delay_ns as u64 / 1_000_000, Ordering::Relaxed);
+            log_service.stats.leaf_count.fetch_add(leaf_count as u64, Ordering::Relaxed);
+            let delay_ns = log_service.platform.clock.get_wall_time().saturating_sub(first_receipt).max(0);
+            log_service.stats.max_delay_ms.fetch_max(delay_ns as u64 / 1_000_000, Ordering::Relaxed);
             if !has_more {
-                context.unlogged_counts.lock().insert(self.shard, 0);
+                log_service.unlogged_counts.lock().insert(self.shard, 0);
             }
         }
         Ok(has_more)
@@ -185,12 +186,12 @@ impl TreeBuilder {
         let Some(latest) = history.get_latest() else {
             return Ok((BTreeMap::new(), 0));
         };
-        let tree = match self.context.read_record::<ShardTree>(latest.address).await {
+        let tree = match self.log_service.read_record::<ShardTree>(latest.address).await {
             Err(error @ LogError::Lost { .. }) => {
                 tracing::error!(%error, "logging the whole shard again");
                 return Ok((BTreeMap::new(), get_next_number(history)));
             }
-            Err(error @ LogError::Unavailable { .. }) if self.context.is_record_archived(latest.address) => {
+            Err(error @ LogError::Unavailable { .. }) if self.log_service.is_record_archived(latest.address) => {
                 tracing::error!(%error, "logging the shard's recent and hot entries again");
                 return Ok((
                     self.list_archived_ranges(state, latest.time_ns - MAX_LOG_DELAY_NS).await,
@@ -217,9 +218,12 @@ impl TreeBuilder {
         let mut rows = BTreeMap::new();
         for status in Vec::from_iter(self.iter_streams(state)) {
             let (stream, mut logged) = (status.key, BranchLevels::default());
-            let extents = self.context.store.list_extents(&stream).await.unwrap_or_default();
-            let summaries = extents.iter().map(|(_, it)| &it.summary).filter(|it| it.received_at < received_before);
-            logged.insert_part(&get_held_levels(&status), &summaries.map(|it| it.range.sequences).collect());
+            let extents = self.log_service.store.list_extents(&stream).await.unwrap_or_default();
+            let summaries = extents
+                .iter()
+                .map(|(_, extent)| &extent.summary)
+                .filter(|summary| summary.received_at < received_before);
+            logged.insert_part(&get_held_levels(&status), &summaries.map(|summary| summary.range.sequences).collect());
             rows.insert(stream, StreamLeaves { stream, logged, leaves: Vec::new() });
         }
         rows
@@ -227,12 +231,12 @@ impl TreeBuilder {
 
     fn iter_streams(&self, state: &ControlState) -> impl Iterator<Item = StreamStatus> {
         let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
-        robots.flat_map(|robot| self.context.store.list_streams(robot.id))
+        robots.flat_map(|robot| self.log_service.store.list_streams(robot.id))
     }
 
     /// Submits a tree until the shard's history changes, and returns whether that tree changed it.
     async fn commit_tree(&self, submission: Submission) -> bool {
-        let Context { control, mesh, .. } = &*self.context;
+        let LogService { control, mesh, .. } = &*self.log_service;
         let mut states = control.subscribe();
         let get_latest = |state: &ControlState| state.transparency.get_trees(self.shard).get_latest();
         loop {
@@ -285,19 +289,23 @@ async fn add_fork_prefixes(
     let mut extended = sequences.clone();
     let fork_starts = held.0.iter().skip(1).flat_map(SequenceSet::get_ranges).map(|range| range.first);
     for last in
-        Vec::from_iter(fork_starts.filter(|first| sequences.contains(*first)).filter_map(|it| it.checked_sub(1)))
+        Vec::from_iter(fork_starts.filter(|first| sequences.contains(*first)).filter_map(|start| start.checked_sub(1)))
     {
-        let Some(end) = store.read_summaries(stream, SequenceRange::new(last, last)).await?.pop().map(|it| it.last)
+        let Some(end) =
+            store.read_summaries(stream, SequenceRange::new(last, last)).await?.pop().map(|summary| summary.last)
         else {
             continue;
         };
-        let starts_earlier = move |it: &Summary| {
-            it.first.boot != end.boot || end.monotonic_time.saturating_sub(it.first.monotonic_time) > MAX_LEAF_SPAN_NS
+        let starts_earlier = move |summary: &Summary| {
+            summary.first.boot != end.boot
+                || end.monotonic_time.saturating_sub(summary.first.monotonic_time) > MAX_LEAF_SPAN_NS
         };
         let block = store.find_last_block(stream, SequenceRange::new(0, last), starts_earlier).await?;
         let first = block.map_or(0, |block| block.range.sequences.first);
         let summaries = store.read_summaries(stream, SequenceRange::new(first, last)).await?;
-        let prefix = summaries.iter().filter(|it| !starts_earlier(it) && !it.flags.intersects(SummaryFlags::EXPIRED));
+        let prefix = summaries
+            .iter()
+            .filter(|summary| !starts_earlier(summary) && !summary.flags.intersects(SummaryFlags::EXPIRED));
         prefix.for_each(|summary| extended.insert(summary.range.sequences));
     }
     Ok(extended)

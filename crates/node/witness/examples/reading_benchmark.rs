@@ -73,7 +73,11 @@ fn get_cpu_time() -> Duration {
 fn measure_directory(path: &Path) -> u64 {
     let entries = std::fs::read_dir(path).unwrap().map(Result::unwrap);
     entries
-        .map(|it| if it.path().is_dir() { measure_directory(&it.path()) } else { it.metadata().unwrap().len() })
+        .map(
+            |entry| {
+                if entry.path().is_dir() { measure_directory(&entry.path()) } else { entry.metadata().unwrap().len() }
+            },
+        )
         .sum()
 }
 
@@ -101,7 +105,8 @@ fn main() {
             }
             leaf_count += batch.entries.iter().map(|(_, leaves)| leaves.len()).sum::<usize>();
             let old_size = frontier.get_size();
-            let extension = Extension::new(frontier, batch.entries.iter().map(|it| it.0.compute_leaf_hash()).collect());
+            let extension =
+                Extension::new(frontier, batch.entries.iter().map(|entry| entry.0.compute_leaf_hash()).collect());
             frontier = extension.compute_frontier();
             let (size, root) = (frontier.get_size(), frontier.compute_root());
             let nodes = list_consistency_nodes(old_size, size).unwrap().into_iter();

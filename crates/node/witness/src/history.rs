@@ -86,7 +86,10 @@ impl History {
         };
         let journal_name = format!("journal-{}", state.file_number);
         let names = file_system.list_directory(&path)?;
-        if state.file_number == 0 && !names.contains(&journal_name) && names.iter().any(|it| it.starts_with("blocks")) {
+        if state.file_number == 0
+            && !names.contains(&journal_name)
+            && names.iter().any(|name| name.starts_with("blocks"))
+        {
             return Err(io::Error::other("the snapshot is missing"));
         }
         for name in names.iter().filter(|name| name.starts_with("journal-") && **name != journal_name) {
@@ -204,7 +207,8 @@ impl History {
             if verdict.is_none() {
                 let earlier = self.find_first_leaves(leaf)?;
                 let mut own_ranges = earlier.iter().filter(|first| first.leaf == *leaf).flat_map(|first| &first.ranges);
-                let repeated = own_ranges.find(|it| (it.first, it.last) == (leaf.first_sequence, leaf.last_sequence));
+                let repeated =
+                    own_ranges.find(|range| (range.first, range.last) == (leaf.first_sequence, leaf.last_sequence));
                 verdict = repeated.map(|range| range.min_time_s);
                 first_leaves.extend(earlier.into_iter().filter(|_| verdict.is_none()));
             }
@@ -218,7 +222,9 @@ impl History {
     fn find_first_leaves(&self, leaf: &RangeLeaf) -> io::Result<BTreeSet<FirstLeaf>> {
         let (mut found, mut sequences) = (BTreeSet::new(), SequenceRange::new(leaf.first_sequence, leaf.last_sequence));
         for _ in 0..MAX_EXTENSION_COUNT {
-            found.extend(self.state.leaves.find_leaves((leaf.chain, leaf.class), sequences, |it| self.read_block(it))?);
+            found.extend(
+                self.state.leaves.find_leaves((leaf.chain, leaf.class), sequences, |block| self.read_block(block))?,
+            );
             match found.iter().map(|first| first.leaf.last_sequence).max().filter(|&end| end > sequences.last) {
                 Some(end) => sequences = SequenceRange::new(sequences.last + 1, end),
                 None => break,
@@ -288,7 +294,7 @@ mod tests {
         for (_, statement) in history.read_batch("log", &batch, 1000).unwrap() {
             match statement {
                 Statement::Tree { leaves, .. } => {
-                    indexes.extend((0..).zip(leaves).filter(|it| it.1.is_none()).map(|it| it.0))
+                    indexes.extend((0..).zip(leaves).filter(|slot| slot.1.is_none()).map(|slot| slot.0))
                 }
                 Statement::Leaf(first) => first_leaves.push(first),
                 other => panic!("unexpected statement {other:?}"),

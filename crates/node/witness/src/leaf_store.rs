@@ -34,12 +34,18 @@ pub(crate) struct StoredLeaf {
 impl StoredLeaf {
     fn list_ranges(&self) -> Vec<FirstRange> {
         let offset = self.first_sequence;
-        self.ranges.iter().map(|it| FirstRange { first: it.first + offset, last: it.last + offset, ..*it }).collect()
+        self.ranges
+            .iter()
+            .map(|range| FirstRange { first: range.first + offset, last: range.last + offset, ..*range })
+            .collect()
     }
 
     /// Returns the bound of the leaf's entries, if the leaf was the first for all of them.
     pub fn find_whole_range(&self) -> Option<u32> {
-        self.ranges.first().filter(|it| (it.first, it.last) == (0, self.sequence_span)).map(|it| it.min_time_s)
+        self.ranges
+            .first()
+            .filter(|range| (range.first, range.last) == (0, self.sequence_span))
+            .map(|range| range.min_time_s)
     }
 
     fn expand(&self, (chain, class): StreamId) -> FirstLeaf {

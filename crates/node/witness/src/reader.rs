@@ -16,7 +16,7 @@ pub enum ReadEntriesError {
     /// The request is invalid.
     #[error(transparent)]
     Request(#[from] ReadRequestError),
-    /// The request's checkpoint is not one of its log that this witness has cosigned.
+    /// The request's checkpoint is not among the checkpoints that this witness has cosigned for that log.
     #[error("this witness has not cosigned the request's checkpoint while reading leaves")]
     NotCosigned,
     /// The witness was started with `--plain`.
@@ -27,7 +27,8 @@ pub enum ReadEntriesError {
     Directory(#[from] DirectoryError),
 }
 
-/// The open histories, by scope. Its lock is separate from that of the checkpoints, so reading delays no cosignature.
+/// The open histories, by scope. The reader has a lock apart from the lock of the checkpoints, so reading leaves never
+/// delays a cosignature.
 #[derive(Default)]
 pub(crate) struct Reader(Mutex<BTreeMap<String, History>>);
 

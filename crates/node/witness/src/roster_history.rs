@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 /// A registry change has its time before it is committed, so a roster from this much later can still lack it.
 const COMMIT_DELAY_NS: i64 = 10 * NANOSECONDS_PER_SECOND;
-/// A statement with more conflicts has one for the whole site in their place.
+/// A statement that would have more conflicts than this has a single conflict for the whole site instead.
 const MAX_CONFLICTS: usize = 256;
 /// The subject of the facts about the site itself.
 const SITE_SUBJECT: &str = "";
@@ -39,6 +39,8 @@ struct Robot {
     defects: Vec<Value>,
     #[serde(default)]
     fixed_locations: Vec<Value>,
+    #[serde(default)]
+    service_changes: Vec<Value>,
 }
 
 #[derive(Deserialize)]
@@ -101,6 +103,10 @@ impl Roster {
             }
             for (location, times) in list_versions(&robot.fixed_locations, "since")? {
                 add_robot_fact(json!(["location", location["zone"], location["point"]]), &times);
+            }
+            for (change, times) in list_versions(&robot.service_changes, "since")? {
+                let suspension = Some(change).filter(|change| change["is_suspended"] == true);
+                add_robot_fact(json!(["suspension", suspension]), &times);
             }
             for fork in robot.defects.iter().filter(|defect| defect["reason"] == "fork") {
                 add_robot_fact(json!(["fork", fork["chain"]]), &always);

@@ -44,7 +44,7 @@ pub async fn serve_witness(listener: TcpListener, witness: Witness) {
     let read_entries = async move |State(witness), body: axum::body::Body| {
         let _slot = read_slots.acquire().await;
         match timeout(IDLE_TIMEOUT, axum::body::to_bytes(body, MAX_MESSAGE_BYTES)).await {
-            Ok(Ok(body)) => run_handler(witness, move |it| it.handle_post(READ_ENTRIES_PATH, &body)).await,
+            Ok(Ok(body)) => run_handler(witness, move |witness| witness.handle_post(READ_ENTRIES_PATH, &body)).await,
             Ok(Err(error)) => (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()).into_response(),
             Err(_) => StatusCode::REQUEST_TIMEOUT.into_response(),
         }

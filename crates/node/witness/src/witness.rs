@@ -35,7 +35,7 @@ pub enum AddCheckpointError {
 /// What a witness checks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WitnessKind {
-    /// It also reads the log's leaves and rosters, and so detects history that is logged again.
+    /// The witness also reads the log's leaves and rosters, and so detects history that is logged a second time.
     ReadsLeaves,
     /// It only checks that each checkpoint extends the last, as any C2SP witness does.
     CheckpointsOnly,

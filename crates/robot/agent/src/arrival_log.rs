@@ -50,7 +50,7 @@ impl ArrivalLog {
         self.sample_time = start;
     }
 
-    /// Returns the limit of the next read, so that all its bytes have one arrival.
+    /// Returns the limit of the next read, chosen so that all bytes of that read have the same arrival time.
     pub fn count_next_bytes(&self) -> u64 {
         self.unread.front().map_or(u64::MAX, |(byte_count, _)| *byte_count)
     }
@@ -121,7 +121,10 @@ mod tests {
         for (index, unread_bytes) in (0..).zip(samples) {
             log.add_sample(*unread_bytes, index * INTERVAL_NS, index * INTERVAL_NS);
         }
-        log.unread.iter().map(|(count, it)| [*count, it.earliest / INTERVAL_NS, it.latest / INTERVAL_NS]).collect()
+        log.unread
+            .iter()
+            .map(|(count, arrival)| [*count, arrival.earliest / INTERVAL_NS, arrival.latest / INTERVAL_NS])
+            .collect()
     }
 
     #[test]

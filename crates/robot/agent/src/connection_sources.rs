@@ -134,7 +134,10 @@ impl ConnectionSources {
         if self.inputs.contains_key(&description.name) {
             return Ok(false);
         }
-        let (name, session) = (description.name.clone(), self.registration.as_ref().and_then(|it| it.session.clone()));
+        let (name, session) = (
+            description.name.clone(),
+            self.registration.as_ref().and_then(|registration| registration.session.clone()),
+        );
         let input = self.robot.register_source(Registration { description, role: SourceRole::Input, session }, time)?;
         match self.input_timeout_ms {
             Some(timeout_ms) => input.set_timeout(timeout_ms),

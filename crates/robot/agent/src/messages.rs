@@ -17,7 +17,8 @@ pub use crate::stamps::StampClock;
 pub struct EventRequest<'a> {
     #[serde(rename = "type")]
     event_type: &'a str,
-    /// These two precede the location, so that a line that is cut off never has it without them.
+    /// `observed` and `subjects` precede the location, so a truncated line never has a location without those two
+    /// fields.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     observed: bool,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
@@ -105,7 +106,8 @@ pub enum Command {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         latest_ns: Option<i64>,
     },
-    /// Makes this connection a source that states its own watermark. It is answered once that is durable.
+    /// Makes this connection a source that states its own watermark. The agent answers once the registration is
+    /// durable.
     RegisterSource(Box<RegistrationRequest>),
     /// States that this connection has sent or reported each of its events before a time.
     AdvanceWatermark {

@@ -19,7 +19,7 @@ pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping a session ends its sources, and declares the input that it has not executed as lost.
-pub(crate) struct Session {
+pub(crate) struct InputSession {
     stream: Arc<InputStream>,
     buffer: Vec<u8>,
     executor: RequestExecutor,
@@ -30,7 +30,7 @@ pub(crate) struct Session {
     pub has_unread_responses: bool,
 }
 
-impl Session {
+impl InputSession {
     pub(crate) fn new(stream: Arc<InputStream>, executor: RequestExecutor) -> Self {
         Self {
             stream,
@@ -49,7 +49,7 @@ impl Session {
         let has_exited = match self
             .executor
             .get_monitored_peer()
-            .map(|it| &*self.process.get_or_insert_with(|| it.open_process()))
+            .map(|peer| &*self.process.get_or_insert_with(|| peer.open_process()))
         {
             Some(Ok(process)) => {
                 let mut descriptors = [PollFd::new(process, PollFlags::IN), PollFd::new(&*self.stream, PollFlags::IN)];
@@ -80,7 +80,7 @@ impl Session {
         self.stream.set_paused(true);
     }
 
-    /// Ends the state that [`Session::pause_input`] has set, if any.
+    /// Ends the state that [`InputSession::pause_input`] has set, if any.
     pub(crate) fn resume_input(&mut self) {
         if self.stream.set_paused(false) {
             self.executor.set_unread_time(None);
@@ -88,7 +88,7 @@ impl Session {
     }
 
     /// Reads from the readable stream, executes each line that ends, and appends the responses to `output`.
-    /// Returns whether the stream continues. The caller then calls [`Session::release_input`].
+    /// Returns whether the stream continues. The caller then calls [`InputSession::release_input`].
     pub(crate) async fn handle_input(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
         let chunk = self.stream.read_chunk(&mut self.buffer);
         match chunk {
@@ -101,13 +101,13 @@ impl Session {
         Ok(chunk?.is_some())
     }
 
-    /// Lets the watermark pass the lines of the last [`Session::handle_input`].
+    /// Lets the watermark pass the lines of the last [`InputSession::handle_input`].
     pub(crate) fn release_input(&self) {
         self.stream.mark_executed();
     }
 }
 
-impl Drop for Session {
+impl Drop for InputSession {
     fn drop(&mut self) {
         let (stream, has_unread_responses) = (&self.stream, self.has_unread_responses);
         if !self.has_stream_ended {

@@ -21,7 +21,7 @@ use crate::AgentError;
 use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
 use crate::peer::{Peer, RetainedWriters};
-use crate::session::{POLL_INTERVAL, STOP_TIMEOUT, Session};
+use crate::session::{InputSession, POLL_INTERVAL, STOP_TIMEOUT};
 use crate::stream::{InputStream, StreamMonitor, poll_readable};
 
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -60,8 +60,11 @@ impl SocketServer {
             let input = monitor.add_stream(stream.try_clone()?.into(), empty_time)?;
             stream.set_nonblocking(true)?;
             let stream = tokio::net::UnixStream::from_std(stream)?;
-            let peer = stream.peer_cred().ok().map(|it| Peer::new(it.pid().unwrap_or(0), it.uid(), writers.clone()));
-            let session = Session::new(input.clone(), RequestExecutor::with_peer(robot.clone(), peer));
+            let peer = stream
+                .peer_cred()
+                .ok()
+                .map(|credentials| Peer::new(credentials.pid().unwrap_or(0), credentials.uid(), writers.clone()));
+            let session = InputSession::new(input.clone(), RequestExecutor::with_peer(robot.clone(), peer));
             connections.spawn(serve_connection(stream.into_std()?, input, session, is_stopped.clone()));
             Ok(())
         };
@@ -146,7 +149,7 @@ fn refuse_connection(mut stream: UnixStream) -> io::Error {
 async fn serve_connection(
     stream: UnixStream,
     input: Arc<InputStream>,
-    session: Session,
+    session: InputSession,
     mut is_stopped: watch::Receiver<()>,
 ) -> io::Result<()> {
     stream.set_nonblocking(false)?;
@@ -184,7 +187,7 @@ async fn serve_connection(
 fn wait_for_request(
     stream: &UnixStream,
     input: &InputStream,
-    session: &mut Session,
+    session: &mut InputSession,
     is_in_burst: bool,
 ) -> io::Result<Duration> {
     let start = Instant::now();
@@ -211,7 +214,7 @@ fn has_unread_output(stream: &UnixStream) -> bool {
 }
 
 /// Writes all of `lines`, and pauses `session` while the write is blocked.
-fn write_responses(mut stream: &UnixStream, mut lines: &[u8], session: &mut Session) -> io::Result<()> {
+fn write_responses(mut stream: &UnixStream, mut lines: &[u8], session: &mut InputSession) -> io::Result<()> {
     while !lines.is_empty() {
         match stream.write(lines) {
             Ok(length) => lines = &lines[length..],
@@ -224,7 +227,7 @@ fn write_responses(mut stream: &UnixStream, mut lines: &[u8], session: &mut Sess
 }
 
 /// Blocks its thread on `stream`, whose reading end is `input`.
-async fn serve_requests(stream: &UnixStream, input: &InputStream, mut session: Session) -> io::Result<()> {
+async fn serve_requests(stream: &UnixStream, input: &InputStream, mut session: InputSession) -> io::Result<()> {
     let mut lines = Vec::new();
     let mut is_in_burst = false;
     loop {

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 use crate::AgentError;
 use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
-use crate::session::{POLL_INTERVAL, STOP_TIMEOUT, Session};
+use crate::session::{InputSession, POLL_INTERVAL, STOP_TIMEOUT};
 use crate::stream::InputStream;
 
 /// Collects the acknowledged ranges of one chain until they are printed.
@@ -110,7 +110,7 @@ async fn serve_requests(
     output: &mut (impl AsyncWrite + Unpin),
     should_stop: &Notify,
 ) -> io::Result<()> {
-    let mut session = Session::new(input.clone(), RequestExecutor::new(robot.clone()));
+    let mut session = InputSession::new(input.clone(), RequestExecutor::new(robot.clone()));
     let (mut lines, mut poll_task, mut stop_time) = (Vec::new(), None, None);
     // After a stop, the requests that had arrived by then are still executed.
     while stop_time.is_none_or(|time| input.has_unread_input_before(time)) {
@@ -149,7 +149,7 @@ async fn serve_requests(
 async fn write_responses(
     output: &mut (impl AsyncWrite + Unpin),
     lines: &mut Vec<u8>,
-    session: &mut Session,
+    session: &mut InputSession,
 ) -> io::Result<()> {
     let mut write = std::pin::pin!(write_lines(output, lines));
     loop {

@@ -111,7 +111,7 @@ impl StreamMonitor {
             .lock()
             .iter()
             .filter_map(Weak::upgrade)
-            .filter(|it| !it.is_finished.load(Ordering::SeqCst))
+            .filter(|state| !state.is_finished.load(Ordering::SeqCst))
             .collect()
     }
 

@@ -53,7 +53,8 @@ impl ClockFile {
         });
         // A boot that has lost its first entry leaves its number to the next boot.
         let first_possible_boot = first_possible_boot.map(|boot| boot.min(head.boot));
-        let stored = stored.filter(|it| it.clock_id == clock_id && Some(it.last_boot) == head.boot.checked_sub(1));
+        let stored =
+            stored.filter(|stored| stored.clock_id == clock_id && Some(stored.last_boot) == head.boot.checked_sub(1));
         let (first_boot, anchor) = stored.map_or((head.boot, None), |stored| (stored.first_boot, stored.anchor));
         let file = Self {
             clock_id,

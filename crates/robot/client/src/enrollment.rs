@@ -55,7 +55,7 @@ impl Enrollment {
         }
         let mut writer = ChainWriter::start_chain(platform, key, genesis.clone(), 0);
         writer.record_shutdown(true);
-        let (segment, _) = writer.take_closed_segments().remove(0).encode(Compression::Fast);
+        let (segment, _) = writer.segments.take_closed_segments().remove(0).encode(Compression::Fast);
         directory.write_file(UNUSED_GENESIS_FILE_NAME, &segment.descriptor.chain.0)?;
         directory.write_file(GENESIS_FILE_NAME, &segment.bytes)?;
         Ok(Self::new(directory, genesis, segment))
@@ -92,7 +92,8 @@ impl Enrollment {
         }
         self.directory.remove_file(UNUSED_GENESIS_FILE_NAME)?;
         let Genesis { fleet, robot: name, .. } = self.genesis.clone();
-        self.directory.write_config(&RobotConfig { fleet, name, required_sources: Vec::new(), options, nodes })
+        let (required_sources, deferral) = Default::default();
+        self.directory.write_config(&RobotConfig { fleet, name, required_sources, options, deferral, nodes })
     }
 }
 

@@ -12,8 +12,8 @@ use crate::RecordError;
 pub struct Event<'a> {
     pub event_type: &'a str,
     pub payload: &'a [u8],
-    /// The zone from this event on. `None` keeps the current zone, and an empty name leaves it.
-    /// Like the pose, it is that of the first subject if the event is `observed` and has one.
+    /// The zone from this event on. `None` keeps the current zone, and an empty name leaves the current zone. If the
+    /// event is `observed` and has subjects, the zone and the pose describe the first subject.
     pub zone: Option<&'a str>,
     /// The tokens of the events that this one reacts to.
     pub citations: &'a [Citation],

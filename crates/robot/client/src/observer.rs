@@ -53,6 +53,12 @@ pub struct RobotStatus {
     /// Up to 8 of the sources that are silent or missing, and so keep the robot incomplete.
     #[serde(default)]
     pub lost_sources: Vec<String>,
+    /// The memory that deferred payloads take.
+    #[serde(default)]
+    pub payload_memory_bytes: u64,
+    /// The size of the deferred payloads that a capture has pinned, and that the cluster has not saved yet.
+    #[serde(default)]
+    pub pinned_payload_bytes: u64,
     /// The size of all segments sent, resends included.
     pub sent_bytes: u64,
     /// How often the live lane changed replica because an answer was late or a refusal.

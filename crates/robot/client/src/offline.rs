@@ -10,19 +10,21 @@ use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
 use crate::clock_file::ClockFile;
+use crate::payloads::{PayloadBuffer, PayloadDirectory, StoredFile};
 use crate::salvage::GENESIS_COPY_FILE_NAME;
 use crate::source_file::SourceFile;
 use crate::source_table::SourceId;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
 use crate::{
-    ClientError, Event, EventTime, InputQueue, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory,
+    ClientError, DeferralOptions, Event, EventTime, InputQueue, Omissions, Receipt, RobotConfig, RobotDirectory,
     RobotOptions,
 };
 
 /// An open robot directory without tasks, timers or sockets.
 ///
 /// Applications call [`OfflineRobot::start`] at once. Simulators also record into it under a
-/// virtual clock: that writes the segments that rebatching would make, on the calling thread, so it can block.
+/// virtual clock: that writes the segments that rebatching would make, on the calling thread, so it can block. It defers
+/// no payload.
 pub struct OfflineRobot {
     pub(crate) platform: Platform,
     pub(crate) directory: RobotDirectory,
@@ -32,6 +34,9 @@ pub struct OfflineRobot {
     pub(crate) clock_file: Option<ClockFile>,
     pub(crate) source_file: SourceFile,
     pub(crate) index: SpoolIndex,
+    pub(crate) payload_directory: PayloadDirectory,
+    /// The deferred payloads of earlier boots, until the buffer takes them.
+    payload_files: Option<Vec<StoredFile>>,
     pub(crate) spool: Arc<SpoolDirectory>,
     pub(crate) spool_writer: SpoolWriter,
     /// Closed segments whose write failed.
@@ -52,25 +57,34 @@ impl OfflineRobot {
         path: &Path,
         override_options: impl FnOnce(&mut RobotOptions),
     ) -> Result<Self, ClientError> {
+        Self::open_with_deferral(platform, path, |options, _| override_options(options))
+    }
+
+    /// Like [`OfflineRobot::open_with`], and `override_options` can also change the table `deferral`.
+    pub fn open_with_deferral(
+        platform: Platform,
+        path: &Path,
+        override_options: impl FnOnce(&mut RobotOptions, &mut DeferralOptions),
+    ) -> Result<Self, ClientError> {
         Self::start_boot(platform, path, override_options, false)
     }
 
     /// Like [`OfflineRobot::open`], for a recorder of a remote source, which continues after a shutdown or an
     /// enrolment. The span since then is therefore an unclean restart.
     pub fn open_for_remote_source(platform: Platform, path: &Path) -> Result<Self, ClientError> {
-        Self::start_boot(platform, path, |_| {}, true)
+        Self::start_boot(platform, path, |_, _| {}, true)
     }
 
     fn start_boot(
         platform: Platform,
         path: &Path,
-        override_options: impl FnOnce(&mut RobotOptions),
+        override_options: impl FnOnce(&mut RobotOptions, &mut DeferralOptions),
         has_remote_source: bool,
     ) -> Result<Self, ClientError> {
         let directory = RobotDirectory::new(&platform, path);
         let mut config = directory.read_config()?;
-        override_options(&mut config.options);
-        config.options.validate().map_err(|reason| ClientError::from_invalid_file(path, reason))?;
+        override_options(&mut config.options, &mut config.deferral);
+        config.validate().map_err(|reason| ClientError::from_invalid_file(path, reason))?;
         let identity_key = directory.read_identity_key()?;
         let spool = directory.lock_spool()?;
         let start_time = platform.clock.get_monotonic_time();
@@ -123,7 +137,14 @@ impl OfflineRobot {
         chain.set_remote_source(has_remote_source);
         let source_state = source_file.get_state().clone();
         chain.start_sources(source_state, source_file.has_same_clock(), config.required_sources.clone());
+        let payload_directory = PayloadDirectory::new(platform.file_system.clone(), path);
+        // Events matter more than payloads, so the robot starts without them.
+        let payload_files = (payload_directory.recover_files())
+            .inspect_err(|error| tracing::error!(%error, "cannot read the deferred payloads of earlier runs"))
+            .unwrap_or_default();
         let mut robot = Self {
+            payload_directory,
+            payload_files: Some(payload_files),
             clock_file,
             source_file,
             spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number),
@@ -161,6 +182,14 @@ impl OfflineRobot {
         Ok(receipt)
     }
 
+    /// Defers payloads from now on, as [`OfflineRobot::start`] does. They are lost unless that call follows.
+    pub fn start_deferring(&mut self) {
+        if let Some(files) = self.payload_files.take() {
+            let (now, wall_time) = (self.platform.clock.get_monotonic_time(), self.platform.clock.get_wall_time());
+            self.chain.payloads = PayloadBuffer::new(self.config.deferral.clone(), files, now, wall_time);
+        }
+    }
+
     /// Seals the chain and makes it durable.
     pub fn flush(&mut self) -> Result<(), ClientError> {
         self.chain.close_segment();
@@ -175,14 +204,14 @@ impl OfflineRobot {
     }
 
     fn write_closed_segments(&mut self) -> Result<(), ClientError> {
-        if !self.chain.has_closed_segment() && self.unwritten_segments.is_empty() {
+        if !self.chain.segments.has_closed_segment() && self.unwritten_segments.is_empty() {
             return Ok(());
         }
         let limit_bytes =
             self.spool.get_limit_bytes(self.index.get_file_bytes(), self.config.options.spool_limit_bytes);
-        self.chain.set_spool_limit(limit_bytes);
+        self.chain.spool_limit.bytes = limit_bytes;
         self.spool_writer.set_spool_limit(limit_bytes);
-        let closed_segments = self.chain.take_closed_segments();
+        let closed_segments = self.chain.segments.take_closed_segments();
         self.unwritten_segments
             .extend(closed_segments.into_iter().map(|segment| segment.encode(Compression::Thorough).0));
         // A new chain is not served before its genesis entry. A simulator's later writes make the whole boot backlog.
@@ -191,7 +220,7 @@ impl OfflineRobot {
         let (file, length, frames) = self.spool_writer.append_segments(&self.unwritten_segments, None)?;
         self.index.add_frames(file, length, frames);
         for segment in self.unwritten_segments.drain(..) {
-            self.chain.mark_durable(&segment.descriptor);
+            self.chain.segments.mark_durable(&segment.descriptor);
             if segment.descriptor.range.sequences.first == 0
                 && let Err(error) = self.directory.write_file(GENESIS_COPY_FILE_NAME, &segment.bytes)
             {
@@ -232,11 +261,5 @@ impl OfflineRobot {
     pub fn with_writer_thread(mut self) -> Self {
         self.has_writer_thread = true;
         self
-    }
-
-    /// Continues this boot with background tasks on the current tokio runtime. `Arc::new(())`
-    /// observes nothing.
-    pub fn start(self, observer: Arc<dyn Observer>) -> Robot {
-        Robot::start(self, observer)
     }
 }

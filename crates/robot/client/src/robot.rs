@@ -12,10 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::pacer::Pacer;
+use crate::payload_task::run_payload_task;
 use crate::shared::{Recording, Shared, Uplink};
 use crate::source_file::SourceState;
 use crate::source_table::SourceId;
-use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
+use crate::uplink::{run_backlog_lane, run_live_lane};
 use crate::writer::Writer;
 use crate::{
     Arrival, ClientError, Event, EventTime, Observer, OfflineRobot, Omissions, Receipt, RecordError, Registration,
@@ -58,7 +60,10 @@ impl Robot {
     pub(crate) fn start(mut robot: OfflineRobot, observer: Arc<dyn Observer>) -> Self {
         robot.chain.close_segment();
         robot.chain.update_sources(|sources, now| sources.restart_resume_timeout(now));
+        robot.start_deferring();
+        let has_payload_task = !robot.chain.payloads.is_unused();
         let shared = Arc::new(Shared {
+            payload_directory: robot.payload_directory,
             chain: robot.chain.get_head().chain,
             identity: TlsIdentity::new(&robot.identity_key),
             identity_key: robot.identity_key,
@@ -117,6 +122,9 @@ impl Robot {
                 .expect("cannot start the spool's thread");
         } else {
             tasks.writer.spawn(hold_until_end(running.clone(), Box::new(writer).run_as_task(shared.clone())));
+        }
+        if has_payload_task {
+            tasks.writer.spawn(hold_until_end(running.clone(), run_payload_task(shared.clone())));
         }
         tasks.lanes.spawn(run_live_lane(shared.clone()));
         tasks.lanes.spawn(hold_until_end(running, run_backlog_lane(shared.clone(), robot.spool)));
@@ -273,7 +281,7 @@ impl Robot {
     pub fn is_write_buffer_congested(&self) -> bool {
         let recording = self.shared.recording.lock();
         let threshold_bytes = CONGESTED_WRITE_BUFFER_BYTES.min(recording.chain.get_free_bytes(recording.spool_bytes));
-        recording.chain.get_unwritten_bytes() > threshold_bytes
+        recording.chain.segments.get_unwritten_bytes() > threshold_bytes
     }
 
     /// Returns how many more bytes the spool accepts, apart from its reserve.
@@ -290,7 +298,7 @@ impl Robot {
     /// The writer indexes a segment before it counts as durable, so reading in this order misses none.
     fn count_unsaved_entries(&self) -> u64 {
         let recording = self.shared.recording.lock();
-        let unwritten_count = recording.chain.get_head().sequence + 1 - recording.chain.get_durable_count();
+        let unwritten_count = recording.chain.get_head().sequence + 1 - recording.chain.segments.get_durable_count();
         drop(recording);
         unwritten_count + self.shared.uplink.lock().index.get_unsaved_entry_count()
     }
@@ -303,11 +311,13 @@ impl Robot {
         let recording = shared.recording.lock();
         let (head, spool_error) = (recording.chain.get_head().clone(), recording.spool_error.clone());
         let (refused_event_count, spool_limit_bytes) =
-            (recording.chain.get_refused_event_count(), recording.chain.get_spool_limit());
+            (recording.chain.get_refused_event_count(), recording.chain.spool_limit.bytes);
         let (durable_entry_count, overflow_entry_count) =
-            (recording.chain.get_durable_count(), recording.chain.get_overflow_entry_count());
+            (recording.chain.segments.get_durable_count(), recording.chain.get_overflow_entry_count());
         let (follows_shutdown, lost_sources) =
             (recording.chain.follows_shutdown(), recording.chain.list_lost_sources());
+        let (payload_memory_bytes, pinned_payload_bytes) =
+            (recording.chain.payloads.get_memory_bytes(), recording.chain.payloads.get_pinned_bytes());
         drop(recording);
         let uplink = shared.uplink.lock();
         RobotStatus {
@@ -330,6 +340,8 @@ impl Robot {
             refused_event_count,
             overflow_entry_count,
             lost_sources,
+            payload_memory_bytes,
+            pinned_payload_bytes,
             sent_bytes: shared.sent_bytes.load(Ordering::Relaxed),
             hedge_count: uplink.hedge_count,
             spool_error,
@@ -340,7 +352,7 @@ impl Robot {
     /// Records a time anchor and a shutdown entry, waits at most `drain_timeout` until everything
     /// is saved, and releases the directory. While the upload is paused it waits for neither.
     ///
-    /// Returns whether everything was saved. What was not is durable in the spool.
+    /// Returns whether every entry and every pinned payload was saved. What was not is durable in the directory.
     pub async fn shutdown(&self, drain_timeout: Duration) -> Result<bool, ClientError> {
         self.finish_shutdown(self.prepare_shutdown(drain_timeout).await).await
     }
@@ -378,6 +390,8 @@ impl Robot {
         shared.recording.lock().chain.record_shutdown(are_sources_stored);
         let _ = timeout_at(deadline, self.wait_until_saved()).await;
         let is_declared = timeout_at(deadline, self.declare_missing_entries()).await.is_ok();
+        let has_pinned_payloads = || shared.recording.lock().chain.payloads.get_pinned_bytes() > 0;
+        let _ = timeout_at(deadline, shared.wait_until(|| (!has_pinned_payloads()).then_some(()))).await;
         self.tasks.lanes.stop();
         shared.recording.lock().should_stop_writer = true;
         shared.wake_writer.notify_one();
@@ -385,20 +399,23 @@ impl Robot {
         self.abort();
 
         let recording = shared.recording.lock();
-        if recording.chain.get_unwritten_bytes() > 0 {
+        if recording.chain.segments.get_unwritten_bytes() > 0 {
             let cause = recording.spool_error.clone();
             return Err(ClientError::SpoolWrite(
                 cause.unwrap_or_else(|| format!("no write completed within timeout={SHUTDOWN_WRITE_TIMEOUT:?}")),
             ));
         }
         drop(recording);
-        Ok(self.count_unsaved_entries() == 0 && is_declared)
+        Ok(self.count_unsaved_entries() == 0 && is_declared && !has_pinned_payloads())
     }
 
     /// Waits until a node has the holdings, if the spool has lost entries that were never saved.
     async fn declare_missing_entries(&self) {
         let holdings = self.shared.uplink.lock().index.list_holdings(self.shared.chain);
-        if holdings.iter().any(|it| it.held.get_count() + it.acknowledged.get_count() < it.sealed_count) {
+        if holdings
+            .iter()
+            .any(|holding| holding.held.get_count() + holding.acknowledged.get_count() < holding.sealed_count)
+        {
             self.shared.uplink.lock().should_send_holdings = true;
             // A node handles a connection's messages in order, so the answer to a later request confirms them.
             self.wait_for_anchor().await;
@@ -434,4 +451,12 @@ impl Robot {
 async fn hold_until_end<T>(guard: T, task: impl Future<Output = ()>) {
     task.await;
     drop(guard);
+}
+
+impl OfflineRobot {
+    /// Continues this boot with background tasks on the current tokio runtime. `Arc::new(())`
+    /// observes nothing.
+    pub fn start(self, observer: Arc<dyn Observer>) -> Robot {
+        Robot::start(self, observer)
+    }
 }

@@ -9,6 +9,7 @@ use cbb_format::{ChainId, DecodedSegment, Hash, Segment, SequenceRange, Sequence
 use cbb_platform::Platform;
 
 use crate::enrollment::decode_genesis;
+use crate::payloads::PayloadDirectory;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory};
 use crate::{ClientError, RobotDirectory};
 
@@ -34,12 +35,21 @@ pub struct UnanchoredBoots {
     pub last_hash: Hash,
 }
 
+/// One file of deferred payloads.
+#[derive(Debug, Clone)]
+pub struct SalvagedPayloads {
+    pub first_sequence: u64,
+    /// A payload segment, or `None` if the stored bytes are damaged.
+    pub bytes: Option<Bytes>,
+}
+
 /// The contents of a robot directory's spool.
 pub struct SalvagedSpool {
     directory: SpoolDirectory,
     contents: SpoolContents,
     tail: Option<Segment>,
     genesis_copy: Option<SalvagedSegment>,
+    payload_directory: PayloadDirectory,
 }
 
 impl SalvagedSpool {
@@ -50,7 +60,9 @@ impl SalvagedSpool {
         if contents.head.is_none() {
             return Err(ClientError::from_invalid_file(path, "it has no spool with a readable segment"));
         }
-        let spool = Self { tail: contents.read_last_tail(&directory)?, directory, contents, genesis_copy: None };
+        let (tail, payload_directory) =
+            (contents.read_last_tail(&directory)?, PayloadDirectory::new(platform.file_system.clone(), path));
+        let spool = Self { tail, directory, contents, genesis_copy: None, payload_directory };
         Ok(Self { genesis_copy: spool.read_genesis_copy(&RobotDirectory::new(platform, path)), ..spool })
     }
 
@@ -59,7 +71,7 @@ impl SalvagedSpool {
         let bytes = directory.read_file(GENESIS_COPY_FILE_NAME).ok()??;
         let (_, EncodedSegment { descriptor, bytes }) = decode_genesis(bytes.into()).ok()?;
         let (chain, sequences) = (descriptor.chain, descriptor.range.sequences);
-        let frames = self.contents.files.iter().flat_map(|(name, file)| file.frames.iter().map(|it| (*name, it)));
+        let frames = self.contents.files.iter().flat_map(|(name, file)| file.frames.iter().map(|frame| (*name, frame)));
         let frames = frames.filter(|(_, frame)| frame.descriptor.chain == chain);
         let (name, first) = frames.min_by_key(|(_, frame)| frame.descriptor.range.sequences.first)?;
         let has_original = first.descriptor.range.sequences.first == 0
@@ -100,7 +112,7 @@ impl SalvagedSpool {
         }
         let mut segments = Vec::new();
         for (chain, stored) in stored {
-            let durable_count = self.contents.durable_count.filter(|it| it.0 == chain).map_or(0, |it| it.1);
+            let durable_count = self.contents.durable_count.filter(|count| count.0 == chain).map_or(0, |count| count.1);
             let tail = self.tail.as_ref().filter(|tail| tail.chain == chain);
             let durable_count = durable_count.max(tail.map_or(0, |tail| tail.sequences.first));
             let last = stored.get_ranges().last().map_or(0, |range| range.last).max(durable_count.saturating_sub(1));
@@ -155,6 +167,14 @@ impl SalvagedSpool {
         }
         ends.retain(|_, end| !end.first_sequences.is_empty());
         Ok(ends)
+    }
+
+    /// Reads the deferred payloads that a capture has pinned or a shutdown has stored.
+    pub fn iter_payloads(&self) -> Result<impl Iterator<Item = Result<SalvagedPayloads, ClientError>>, ClientError> {
+        Ok(self.payload_directory.list_files()?.into_iter().map(|name| {
+            let bytes = self.payload_directory.read_segment(name)?;
+            Ok(SalvagedPayloads { first_sequence: name.first_sequence, bytes })
+        }))
     }
 
     /// Whether the newest journal is missing or ends in a bad sector, so that an unknown number of entries is lost.

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::chain_writer::ChainWriter;
+use crate::pacer::Pacer;
+use crate::payloads::PayloadDirectory;
 use crate::source_table::SourceTable;
 use crate::spool::SpoolIndex;
-use crate::uplink::Pacer;
 use crate::{ClientError, Observer, RobotConfig, RobotDirectory};
 
 /// What a record call locks. It is never held during I/O, signing or compression.
@@ -64,6 +65,7 @@ pub(crate) struct Uplink {
 pub(crate) struct Shared {
     pub platform: Platform,
     pub directory: RobotDirectory,
+    pub payload_directory: PayloadDirectory,
     pub config: RobotConfig,
     pub chain: ChainId,
     pub identity: TlsIdentity,
@@ -93,7 +95,7 @@ impl Shared {
         let has_work = recording.chain.get_head().sequence != sequence || recording.chain.has_unrecorded_loss();
         let should_wake_writer = (has_work
             && (std::mem::take(&mut recording.is_writer_idle)
-                || recording.chain.is_seal_due()
+                || recording.chain.segments.is_seal_due()
                 || recording.chain.has_pending_retraction()))
             || recording.chain.get_source_revision() != revision;
         drop(recording);
@@ -152,7 +154,7 @@ impl Shared {
         let entry_count = self.request_seal();
         self.wait_until(|| {
             let recording = self.recording.lock();
-            if recording.chain.get_durable_count() >= entry_count {
+            if recording.chain.segments.get_durable_count() >= entry_count {
                 return Some(Ok(()));
             }
             Some(Err(ClientError::SpoolWrite(recording.spool_error.clone()?)))

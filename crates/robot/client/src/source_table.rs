@@ -638,7 +638,7 @@ impl SourceTable {
     pub fn iter_lost_names(&self) -> impl Iterator<Item = &str> {
         self.sources
             .values()
-            .filter(|it| matches!(it.state, State::Silent { .. } | State::Absent))
+            .filter(|source| matches!(source.state, State::Silent { .. } | State::Absent))
             .map(Source::get_name)
     }
 

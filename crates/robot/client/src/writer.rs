@@ -18,13 +18,11 @@ use crate::spool::{EncodedSegment, LivePriority, SEGMENT_TARGET_BYTES, SpoolDire
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const SOURCE_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// More than this at once is a burst, which is expedited only if it has an urgent event.
-const MAX_EXPEDITED_BYTES: u64 = 64 << 10;
 /// A spool without an unsaved entry accepts at least this much.
 const MIN_FREE_SAVED_SPOOL_BYTES: u64 = 1 << 10;
 
 /// Idle robots send their heartbeats at this many instants per interval. A node then wakes and syncs once
-/// for many of them (`journal/idle-robots.md`).
+/// for many of them (`journal/decisions/idle-robots.md`).
 const HEARTBEAT_PHASE_COUNT: u64 = 5;
 
 /// Returns the time from `hlc` to the last phase that is at most `interval` later.
@@ -66,13 +64,7 @@ impl Schedule {
         }
         // A loss that finds no space stays counted for the next attempt.
         let _ = chain.record_loss(recording.spool_bytes);
-        let priority = if chain.has_urgent_event() {
-            LivePriority::Urgent
-        } else if chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES {
-            LivePriority::Expedited
-        } else {
-            LivePriority::Normal
-        };
+        let priority = if chain.segments.has_urgent_event() { LivePriority::Urgent } else { LivePriority::Normal };
         let mut is_period_over = now >= self.seal_at;
         if is_period_over && self.is_idle {
             chain.record_idle_entry(recording.spool_bytes);
@@ -85,12 +77,12 @@ impl Schedule {
             self.seal_at = Some(self.seal_at + seal_interval).filter(|&at| at > now).unwrap_or(now + seal_interval);
             self.tail_at = options.get_tail_interval().map(|interval| now + interval);
         }
-        if is_period_over || chain.is_seal_due() || recording.should_stop_writer {
+        if is_period_over || chain.segments.is_seal_due() || recording.should_stop_writer {
             if !(is_period_over && self.is_idle) {
                 chain.record_due_watermark(recording.spool_bytes);
             }
             chain.close_segment();
-            return Some(Work::Segments { segments: chain.take_closed_segments(), priority });
+            return Some(Work::Segments { segments: chain.segments.take_closed_segments(), priority });
         }
         if self.tail_at.is_some_and(|tail_at| now >= tail_at) {
             self.tail_at = options.get_tail_interval().map(|interval| now + interval);
@@ -161,7 +153,12 @@ impl Writer {
     pub fn prefault_builders(&mut self, shared: &Shared) {
         self.resident_bytes = SEGMENT_TARGET_BYTES + SEGMENT_TARGET_BYTES / 8;
         for _ in 0..2 {
-            shared.recording.lock().chain.add_builder(recycle_builder(Default::default(), self.resident_bytes));
+            shared
+                .recording
+                .lock()
+                .chain
+                .segments
+                .add_builder(recycle_builder(Default::default(), self.resident_bytes));
         }
     }
 
@@ -225,7 +222,7 @@ impl Writer {
             || self.source_retry_at.is_some_and(|retry_at| now >= retry_at);
         // Segments and sources take turns, so that many registrations delay no seal for long.
         self.has_written_sources =
-            is_source_write_due && !self.has_written_sources && !recording.chain.has_urgent_event();
+            is_source_write_due && !self.has_written_sources && !recording.chain.segments.has_urgent_event();
         if is_source_write_due {
             shared.wake_writer.notify_one();
         }
@@ -330,13 +327,14 @@ fn write_segments(
     let mut recording = shared.recording.lock();
     // The head's journal is removed only after a later write. If that journal alone fills the spool, as one write after
     // a stall can, there must still be space for a watermark.
-    let max_saved_bytes = recording.chain.get_event_limit_bytes().saturating_sub(MIN_FREE_SAVED_SPOOL_BYTES);
+    let max_saved_bytes =
+        recording.chain.spool_limit.get_event_limit_bytes().saturating_sub(MIN_FREE_SAVED_SPOOL_BYTES);
     recording.spool_bytes = if is_spool_saved { spool_bytes.min(max_saved_bytes) } else { spool_bytes };
     if result.is_ok() {
-        disk.unwritten.iter().for_each(|segment| recording.chain.mark_durable(&segment.descriptor));
+        disk.unwritten.iter().for_each(|segment| recording.chain.segments.mark_durable(&segment.descriptor));
     }
     if let Some(builder) = spare_builder {
-        recording.chain.add_builder(builder);
+        recording.chain.segments.add_builder(builder);
     }
     let previous_error = std::mem::replace(&mut recording.spool_error, result.as_ref().err().map(ToString::to_string));
     drop(recording);
@@ -365,5 +363,5 @@ fn write_segments(
     }
     let limit_bytes = disk.spool.get_limit_bytes(spool_bytes, shared.config.options.spool_limit_bytes);
     disk.writer.set_spool_limit(limit_bytes);
-    shared.recording.lock().chain.set_spool_limit(limit_bytes);
+    shared.recording.lock().chain.spool_limit.bytes = limit_bytes;
 }

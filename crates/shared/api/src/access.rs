@@ -83,6 +83,9 @@ pub struct CreateEnrollmentTokens {
     /// Allows robots that exist already; enrolment then revokes their old keys.
     #[serde(default)]
     pub replace: bool,
+    /// Makes every check, and creates no token.
+    #[serde(default)]
+    pub dry_run: bool,
     /// The time until the tokens expire.
     pub lifetime_seconds: u64,
 }
@@ -150,4 +153,11 @@ pub struct LoginSettings {
     pub client_id: String,
     /// The scopes to request.
     pub scopes: Vec<String>,
+    /// The claims that the node reads. If the ID token lacks one, append `~` and the access token to it,
+    /// and the node asks the provider's UserInfo endpoint.
+    #[serde(default)]
+    pub claims: Vec<String>,
 }
+
+/// Separates an ID token from its access token in a credential.
+pub const ACCESS_TOKEN_SEPARATOR: char = '~';

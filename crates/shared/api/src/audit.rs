@@ -108,13 +108,17 @@ impl AuditList {
         if reached.is_empty() {
             return;
         }
-        if local_list.problems.iter().all(|it| self.problems.contains(it)) && local_list.unreachable_nodes.is_empty() {
+        if local_list.problems.iter().all(|problem| self.problems.contains(problem))
+            && local_list.unreachable_nodes.is_empty()
+        {
             self.set_unreachable_nodes(others);
             self.unverified.retain(|period| period.node != local_list.node);
             self.unverified.extend(local_list.unverified);
         }
         self.entries.extend(local_list.entries);
-        self.entries.sort_by_cached_key(|it| (it.time.parse::<jiff::Timestamp>().ok(), it.chain.clone(), it.sequence));
+        self.entries.sort_by_cached_key(|entry| {
+            (entry.time.parse::<jiff::Timestamp>().ok(), entry.chain.clone(), entry.sequence)
+        });
         self.entries.dedup_by(|entry, previous| entry.hash == previous.hash);
         self.truncated |= local_list.truncated || self.entries.len() > limit;
         self.entries.drain(..self.entries.len().saturating_sub(limit));

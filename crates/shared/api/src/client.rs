@@ -1,16 +1,18 @@
 //! The HTTP client and its failover between nodes.
 //!
-//! A paused node accepts connections and never answers, and a slow query looks
-//! the same. So while a request is outstanding the client sends health checks
-//! to its node, and when one is late it also sends the request to the next
-//! node. The first response wins. Every route is idempotent for this reason.
+//! A paused node accepts connections and never answers, and a long query would
+//! look the same. So a node sends [heartbeats](crate::progress) for each request,
+//! and when they lag the client also sends the request to the next node. The
+//! first response wins. Every route is idempotent for this reason.
+//!
+//! A refusal with a retry time holds for the cluster. The client then asks no other node before that time.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use reqwest::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
@@ -19,25 +21,31 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::degradation::Degradation;
+use crate::endpoint::{Endpoint, Transport};
 use crate::error::describe_root_cause;
 use crate::gaps::UnarchivedChange;
+use crate::progress::{CONNECT_HEADER, PROGRESS_HEADER, StallTimer};
 use crate::{ApiError, ClientConfig, ConfigError, ErrorBody, ErrorCode, Response};
 
-/// Delay before each health check of a node that has an outstanding request.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A health check slower than this starts the request on the next node too.
-const HEDGE_TIMEOUT: Duration = Duration::from_millis(250);
-/// A health check slower than this abandons the request on that node.
-pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A request with a larger body has no heartbeats and no hedge, because the client cannot see its upload advance.
+const MAX_HEDGED_BODY_BYTES: usize = 64 << 10;
+/// A sole endpoint can be a load balancer, so it gets a request up to this many times, each on another connection.
+const SOLE_ENDPOINT_ATTEMPT_COUNT: usize = 3;
+/// It gets a hedge only after this many stalls, because it can also be one busy node.
+const SOLE_ENDPOINT_STALL_COUNT: usize = 8;
 /// The endpoints that get a request without a health check first: as many as a shard has replicas.
 const UNCHECKED_ENDPOINT_COUNT: usize = 3;
+/// The most connections that one response makes the client open in advance.
+const MAX_HINTED_CONNECTIONS: usize = 96;
 /// How long nodes that answer `unavailable` are retried; covers a leader election.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Overloaded nodes are retried this many times as long.
 const OVERLOAD_RETRY_FACTOR: u32 = 2;
+/// A retry time is extended by a random part of up to this many percent, so that refused clients do not return together.
+const MAX_JITTER_PERCENT: u32 = 50;
 /// Shorter than the time after which a node closes an idle connection.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long nodes that refuse connections are retried; covers a process that has just been started.
@@ -83,56 +91,14 @@ impl Request {
         Self { accepted_encoding: Some(coding), ..self }
     }
 
+    fn can_hedge(&self) -> bool {
+        self.body.as_ref().is_none_or(|(_, body)| body.len() <= MAX_HEDGED_BODY_BYTES)
+    }
+
     /// Adds a query parameter if `value` is present.
     pub fn with_parameter(mut self, name: &str, value: Option<impl ToString>) -> Self {
         self.query.extend(value.map(|value| (name.to_owned(), value.to_string())));
         self
-    }
-}
-
-/// Replaces the operating system's sockets, as in a simulation. An error is the cause of a failed connection.
-pub type Transport =
-    Arc<dyn Fn(reqwest::Request) -> BoxFuture<'static, Result<reqwest::Response, String>> + Send + Sync>;
-
-/// One node's HTTP listener.
-#[derive(Clone)]
-pub(crate) struct Endpoint {
-    pub(crate) base_url: Arc<Url>,
-    http: reqwest::Client,
-    transport: Option<Transport>,
-}
-
-impl Endpoint {
-    async fn send_request(&self, builder: reqwest::RequestBuilder) -> Result<reqwest::Response, String> {
-        let request = builder.build().map_err(|error| describe_root_cause(&error))?;
-        match &self.transport {
-            Some(transport) => transport(request).await,
-            None => self.http.execute(request).await.map_err(|error| describe_root_cause(&error)),
-        }
-    }
-
-    fn build_url(&self, path: &str) -> Url {
-        let mut url = Url::clone(&self.base_url);
-        url.set_path(path);
-        url
-    }
-
-    /// Returns whether a health check ends within `health_timeout`.
-    ///
-    /// A refused connection counts as an answer: a node that is shutting down
-    /// closes its listener and still finishes its requests.
-    async fn is_responsive(&self, health_timeout: Duration) -> bool {
-        timeout(health_timeout, self.send_request(self.http.get(self.build_url("/health")))).await.is_ok()
-    }
-
-    /// Returns once a health check has taken longer than `health_timeout`.
-    pub(crate) async fn wait_until_unresponsive(&self, health_timeout: Duration) {
-        loop {
-            sleep(HEALTH_CHECK_INTERVAL).await;
-            if !self.is_responsive(health_timeout).await {
-                return;
-            }
-        }
     }
 }
 
@@ -143,6 +109,8 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     /// The endpoint that is tried first: the last one that answered.
     preferred_index: Arc<AtomicUsize>,
+    /// Each random number is the hash of the next value of this counter.
+    random_counter: Arc<AtomicU64>,
     retry_timeout: Duration,
     handle_cached_response: fn(),
     handle_unarchived_change: fn(UnarchivedChange),
@@ -175,16 +143,17 @@ impl Client {
             endpoints: endpoints.collect::<Result<_, ConfigError>>()?,
             authorization: authorization.transpose()?,
             preferred_index: Arc::default(),
+            random_counter: Arc::new(RandomState::new().hash_one(()).into()),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
         })
     }
 
-    /// Sends every request through `transport`.
+    /// Sends every request through `transport`, and makes the random choices reproducible.
     pub fn with_transport(self, transport: Transport) -> Self {
         let replace = |endpoint: &Endpoint| Endpoint { transport: Some(transport.clone()), ..endpoint.clone() };
-        Self { endpoints: self.endpoints.iter().map(replace).collect(), ..self }
+        Self { endpoints: self.endpoints.iter().map(replace).collect(), random_counter: Arc::default(), ..self }
     }
 
     /// Calls `handle_cached_response` if no node could confirm that the response to a `GET` is current.
@@ -202,6 +171,14 @@ impl Client {
         self.endpoints.len()
     }
 
+    /// Returns how often a request is sent if each response is interrupted.
+    pub fn count_attempts(&self) -> usize {
+        match self.endpoints.len() {
+            1 if !self.retry_timeout.is_zero() => SOLE_ENDPOINT_ATTEMPT_COUNT,
+            count => count,
+        }
+    }
+
     /// Returns a client that tries node `index` (modulo the count) first, to spread load.
     pub fn with_preferred_endpoint(&self, index: usize) -> Self {
         Self { preferred_index: Arc::new(AtomicUsize::new(index % self.endpoints.len())), ..self.clone() }
@@ -213,6 +190,7 @@ impl Client {
             endpoints: [self.endpoints[index % self.endpoints.len()].clone()].into(),
             authorization: self.authorization.clone(),
             preferred_index: Arc::default(),
+            random_counter: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
@@ -270,7 +248,7 @@ impl Client {
     where
         F: Future<Output = Result<T, ApiError>>,
     {
-        let mut remaining_attempts = self.endpoints.len();
+        let mut remaining_attempts = self.count_attempts();
         loop {
             remaining_attempts -= 1;
             match fetch().await {
@@ -288,7 +266,9 @@ impl Client {
             if request.method == Method::GET && result.is_ok() && get_degradation(&result).is_some() {
                 (self.handle_cached_response)();
             }
-            if let Some(change) = result.as_ref().ok().and_then(|it| UnarchivedChange::from_headers(it.headers())) {
+            if let Some(change) =
+                result.as_ref().ok().and_then(|result| UnarchivedChange::from_headers(result.headers()))
+            {
                 (self.handle_unarchived_change)(change);
             }
             let retry_timeout = match &result {
@@ -298,6 +278,7 @@ impl Client {
                 _ => return result,
             };
             let delay = result.as_ref().err().and_then(ApiError::get_retry_delay);
+            let delay = delay.map(|delay| delay + delay * self.draw_below(MAX_JITTER_PERCENT as usize) as u32 / 100);
             if start.elapsed() + delay.unwrap_or_default() >= retry_timeout {
                 return result;
             }
@@ -305,47 +286,64 @@ impl Client {
         }
     }
 
+    /// Returns a random number below `limit`, or 0 if `limit` is 0.
+    fn draw_below(&self, limit: usize) -> usize {
+        let counter = self.random_counter.fetch_add(1, Ordering::Relaxed);
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(counter) as usize % limit.max(1)
+    }
+
     /// Yields the endpoints in the order in which to try them. The first few are in the configured order. The
     /// others come as they answer a health check, so that a partition costs one timeout and not one per node.
     fn order_endpoints(&self) -> impl Stream<Item = usize> {
         let (count, first_index) = (self.endpoints.len(), self.preferred_index.load(Ordering::Relaxed));
         let indexes = (0..count).map(move |offset| (first_index + offset) % count);
-        let check = move |index: usize| async move {
-            self.endpoints[index].is_responsive(UNRESPONSIVE_TIMEOUT).await.then_some(index)
-        };
+        let check = move |index: usize| async move { self.endpoints[index].is_responsive().await.then_some(index) };
         let checked = indexes.clone().skip(UNCHECKED_ENDPOINT_COUNT).map(check).collect::<FuturesUnordered<_>>();
         stream::iter(indexes.take(UNCHECKED_ENDPOINT_COUNT)).chain(checked.filter_map(std::future::ready))
     }
 
     async fn try_each_endpoint(&self, request: &Request) -> Result<Response, ApiError> {
         let mut indexes = std::pin::pin!(self.order_endpoints().fuse());
-        let mut started_index: Option<usize> = None;
+        // That of the latest attempt, until any attempt ends.
+        let mut stall_timer: Option<Arc<StallTimer>> = None;
         let mut attempts = FuturesUnordered::new();
-        let mut failures = Vec::new();
+        let (mut failures, mut attempt_count) = (Vec::new(), 0);
         let mut unavailable_error = None;
         let mut first_result = None;
         loop {
+            // The last of these attempts is on a node that has answered a health check.
+            let can_hedge = request.can_hedge() && attempts.len() <= UNCHECKED_ENDPOINT_COUNT;
+            let is_overloaded = unavailable_error.as_ref().and_then(ApiError::get_retry_delay).is_some();
+            let can_repeat = attempt_count < self.count_attempts();
             let choose_next = async {
-                if let Some(index) = started_index {
-                    self.endpoints[index].wait_until_unresponsive(HEDGE_TIMEOUT).await;
+                if let Some(timer) = &stall_timer {
+                    can_hedge.then_some(())?;
+                    if self.endpoints.len() == 1 {
+                        can_repeat.then_some(())?;
+                        for _ in 0..SOLE_ENDPOINT_STALL_COUNT {
+                            timer.wait_for_stall().await;
+                        }
+                        return Some(0);
+                    }
+                    timer.wait_for_stall().await;
                 }
                 indexes.next().await
             };
             let finished = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => Some(finished),
-                Some(index) = choose_next => {
-                    attempts.push(async move { (index, self.try_endpoint(index, request).await) });
-                    started_index = Some(index);
+                Some(index) = choose_next, if !is_overloaded => {
+                    let timer = stall_timer.insert(Arc::default()).clone();
+                    attempts.push(async move { (index, self.try_endpoint(index, request, &timer).await) });
+                    attempt_count += 1;
                     continue;
                 }
                 else => None,
             };
-            started_index = None;
+            stall_timer = None;
             match finished {
                 None => {
                     // A node that is cut off is also idle, so its answer must not win by the others' overload.
-                    let is_overloaded = unavailable_error.as_ref().and_then(ApiError::get_retry_delay).is_some();
                     return first_result
                         .filter(|_| !is_overloaded)
                         .unwrap_or(Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })));
@@ -353,7 +351,12 @@ impl Client {
                 Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
                     failures.extend(causes);
                 }
-                Some((_, Err(error))) if is_unavailable(&error) => {
+                Some((index, Err(error))) if is_unavailable(&error) => {
+                    if error.get_retry_delay().is_some() {
+                        // The limit can be that node's own, so the next round starts at any other node.
+                        let next_index = index + 1 + self.draw_below(self.endpoints.len() - 1);
+                        self.preferred_index.store(next_index % self.endpoints.len(), Ordering::Relaxed);
+                    }
                     unavailable_error =
                         unavailable_error.into_iter().chain([error]).max_by_key(ApiError::get_retry_delay);
                 }
@@ -370,7 +373,17 @@ impl Client {
         }
     }
 
-    async fn try_endpoint(&self, index: usize, request: &Request) -> Result<Response, ApiError> {
+    /// Puts the connections that `response` announces into the pool, by a health check on each.
+    fn open_hinted_connections(&self, response: &reqwest::Response) {
+        let hint = response.headers().get(CONNECT_HEADER).and_then(|value| value.to_str().ok());
+        let Some((own_url, urls)) = hint.and_then(|hint| hint.split_once(' ')) else { return };
+        for url in urls.split(' ').take(MAX_HINTED_CONNECTIONS) {
+            let endpoint = self.with_leading_endpoints(&[url.to_owned()], own_url).endpoints[0].clone();
+            tokio::spawn(async move { endpoint.is_responsive().await });
+        }
+    }
+
+    async fn try_endpoint(&self, index: usize, request: &Request, timer: &StallTimer) -> Result<Response, ApiError> {
         let endpoint = self.endpoints[index].clone();
         let unreachable =
             |cause: String| ApiError::Unreachable { failures: vec![format!("{}: {cause}", endpoint.base_url)] };
@@ -385,14 +398,16 @@ impl Client {
         if let Some((content_type, body)) = &request.body {
             builder = builder.header(CONTENT_TYPE, *content_type).body(body.clone());
         }
+        if request.can_hedge() {
+            builder = builder.header(PROGRESS_HEADER, "1");
+        }
         let inner = tokio::select! {
-            sent = endpoint.send_request(builder) => sent.map_err(unreachable)?,
-            () = endpoint.wait_until_unresponsive(UNRESPONSIVE_TIMEOUT) => {
-                return Err(unreachable(format!("no answer within {UNRESPONSIVE_TIMEOUT:?}")));
-            }
+            biased;
+            result = endpoint.send_request(builder) => result.map_err(unreachable)?,
+            cause = endpoint.watch_silence(request.can_hedge()) => return Err(unreachable(cause)),
         };
-        let status = inner.status();
-        let mut response = Response::new(inner, endpoint.clone());
+        self.open_hinted_connections(&inner);
+        let (status, mut response) = Response::receive(inner, endpoint.clone(), timer).await.map_err(unreachable)?;
         if status.is_success() {
             return Ok(response);
         }
@@ -444,13 +459,10 @@ fn create_tls_config(roots: rustls::RootCertStore) -> rustls::ClientConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::progress::{HEARTBEAT, STALL_TIMEOUT, encode_block_prefix, encode_head};
 
-    #[tokio::test(start_paused = true)]
-    async fn finds_the_only_reachable_node_without_a_timeout_for_each_other() {
-        let transport: Transport = Arc::new(|request| match request.url().port() {
-            Some(50) => Box::pin(async { Ok(http::Response::new("answer").into()) }),
-            _ => Box::pin(std::future::pending()),
-        });
+    /// Returns a client of the ports 1 to 50.
+    fn create_client(transport: Transport) -> Client {
         let http =
             reqwest::Client::builder().tls_backend_preconfigured(create_tls_config(rustls::RootCertStore::empty()));
         let http = http.build().unwrap();
@@ -459,16 +471,94 @@ mod tests {
             http: http.clone(),
             transport: Some(transport.clone()),
         };
-        let client = Client {
+        Client {
             endpoints: (1..=50).map(create_endpoint).collect(),
             authorization: None,
             preferred_index: Arc::default(),
+            random_counter: Arc::default(),
             retry_timeout: Duration::ZERO,
             handle_cached_response: || {},
             handle_unarchived_change: |_| {},
-        };
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn asks_one_node_for_each_retry_time_of_an_overloaded_cluster() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let transport: Transport = Arc::new(move |request| {
+            sender.send((request.url().port(), Instant::now())).unwrap();
+            let body = r#"{"code": "unavailable", "message": "overloaded", "retry_after_s": 2}"#;
+            Box::pin(async move { Ok(http::Response::builder().status(503).body(body).unwrap().into()) })
+        });
+        let client = Client { retry_timeout: DEFAULT_RETRY_TIMEOUT, ..create_client(transport) };
+        let error = client.fetch_bytes(&Request::get("/v1/sites")).await;
+        assert!(error.unwrap_err().get_retry_delay().is_some());
+        let requests = Vec::from_iter(receiver.try_iter());
+        assert!((10..=15).contains(&requests.len()), "{requests:?}");
+        assert!(requests.windows(2).all(|pair| pair[0].0 != pair[1].0), "{requests:?}");
+        let delays = std::collections::BTreeSet::from_iter(requests.windows(2).map(|pair| pair[1].1 - pair[0].1));
+        assert!(delays.len() > 5 && delays.iter().all(|delay| delay.as_secs() == 2), "{delays:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn finds_the_only_reachable_node_without_a_timeout_for_each_other() {
+        let client = create_client(Arc::new(|request| match request.url().port() {
+            Some(50) => Box::pin(async { Ok(http::Response::new("answer").into()) }),
+            _ => Box::pin(std::future::pending()),
+        }));
         let start = Instant::now();
         assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), "answer");
-        assert_eq!(start.elapsed(), (HEALTH_CHECK_INTERVAL + HEDGE_TIMEOUT) * UNCHECKED_ENDPOINT_COUNT as u32);
+        assert_eq!(start.elapsed(), STALL_TIMEOUT * UNCHECKED_ENDPOINT_COUNT as u32);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeats_a_request_whose_node_pauses_behind_a_load_balancer() {
+        let head = encode_head(reqwest::StatusCode::OK, &Default::default());
+        for (first_bytes, expected_seconds) in [(None, 2), (Some(Bytes::from_static(HEARTBEAT)), 2), (Some(head), 20)] {
+            let request_count = AtomicUsize::new(0);
+            let client = create_client(Arc::new(move |_| {
+                let response = match (request_count.fetch_add(1, Ordering::Relaxed), first_bytes.clone()) {
+                    (0, None) => return Box::pin(std::future::pending()),
+                    (0, Some(bytes)) => {
+                        let frames = stream::iter([Ok::<_, std::io::Error>(http_body::Frame::data(bytes))]);
+                        let body = http_body_util::StreamBody::new(frames.chain(stream::pending()));
+                        http::Response::builder().header(PROGRESS_HEADER, "1").body(reqwest::Body::wrap(body)).unwrap()
+                    }
+                    _ => http::Response::new("answer".into()),
+                };
+                Box::pin(std::future::ready(Ok(response.into())))
+            }));
+            let client = Client { retry_timeout: DEFAULT_RETRY_TIMEOUT, ..client.with_single_endpoint(0) };
+            let start = Instant::now();
+            assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), "answer");
+            assert_eq!(start.elapsed().as_secs(), expected_seconds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_request_is_hedged_only_if_its_heartbeats_lag() {
+        for (interval_ms, expected) in [(50, "first"), (80, "first"), (160, "second"), (9000, "second")] {
+            let client = create_client(Arc::new(move |request| {
+                let response = http::Response::builder();
+                let response = match (request.url().path(), request.url().port()) {
+                    ("/v1/sites", Some(1)) => {
+                        let delay = move |chunk| async move {
+                            sleep(Duration::from_millis(interval_ms)).await;
+                            Ok::<_, std::io::Error>(chunk)
+                        };
+                        // The head arrives in two chunks, the second together with the body.
+                        let head = encode_head(reqwest::StatusCode::OK, &Default::default());
+                        let end = [head.slice(..3), [&head[3..], &encode_block_prefix(5), b"first"].concat().into()];
+                        let chunks = std::iter::repeat_n(Bytes::from_static(HEARTBEAT), 200).chain(end);
+                        let frames = stream::iter(chunks.map(http_body::Frame::data)).then(delay);
+                        let body = reqwest::Body::wrap(http_body_util::StreamBody::new(frames));
+                        response.header(PROGRESS_HEADER, "1").body(body)
+                    }
+                    _ => response.body("second".into()),
+                };
+                Box::pin(std::future::ready(Ok(response.unwrap().into())))
+            }));
+            assert_eq!(client.fetch_bytes(&Request::get("/v1/sites")).await.unwrap(), expected, "{interval_ms} ms");
+        }
     }
 }

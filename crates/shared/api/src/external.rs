@@ -28,12 +28,37 @@ impl ExternalError {
     }
 }
 
+fn is_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}
+
+/// Returns the TLS settings that trust the operating system's certificate store, or `SSL_CERT_FILE`.
+fn load_system_tls_config() -> rustls::ClientConfig {
+    // reqwest's own verifier fails on a machine without certificates, where plain HTTP must still work.
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
+}
+
+/// Starts a client that follows no redirect. It uses the environment's proxy unless it is `for_loopback`:
+/// a proxy would get such a request without TLS, and send it to another machine.
+fn create_builder(tls: rustls::ClientConfig, for_loopback: bool) -> reqwest::ClientBuilder {
+    let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).tls_backend_preconfigured(tls);
+    if for_loopback { builder.no_proxy() } else { builder }
+}
+
+/// Returns a client without any timeout for the object store at `endpoint`, or for Amazon S3.
+pub fn build_store_client(endpoint: Option<&Url>) -> Result<reqwest::Client, reqwest::Error> {
+    create_builder(load_system_tls_config(), endpoint.is_some_and(is_loopback)).http1_only().build()
+}
+
 /// Accepts an `https` URL, or an `http` URL of a loopback address, where a credential stays on the machine.
 pub fn parse_secure_url(text: &str) -> Result<Url, String> {
-    let is_loopback = |url: &Url| {
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
-    };
     match Url::parse(text) {
         Ok(url) if url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)) => Ok(url),
         _ => Err("expected a URL that starts with https://, or with http://127.0.0.1".to_owned()),
@@ -51,35 +76,44 @@ pub struct ProviderMetadata {
     pub token_endpoint: String,
     /// Where the provider's public keys are.
     pub jwks_uri: String,
+    /// Where an access token is exchanged for the user's claims.
+    pub userinfo_endpoint: Option<String>,
+    /// Whether a sign-in can ask for claims in the ID token.
+    #[serde(default)]
+    pub claims_parameter_supported: bool,
 }
 
 /// A client that trusts the operating system's certificate store, or `SSL_CERT_FILE`, and follows no redirect.
 #[derive(Clone)]
-pub struct ExternalClient(reqwest::Client);
+pub struct ExternalClient {
+    remote_client: reqwest::Client,
+    loopback_client: reqwest::Client,
+}
 
 impl ExternalClient {
     /// Creates a client.
     pub fn new() -> Result<Self, reqwest::Error> {
-        // reqwest's own verifier fails on a machine without certificates, where plain HTTP must still work.
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        let tls = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("the provider supports the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Self::with_tls(tls)
+        Self::with_tls(load_system_tls_config())
     }
 
     /// Creates a client that trusts the servers that `tls` accepts.
     pub fn with_tls(tls: rustls::ClientConfig) -> Result<Self, reqwest::Error> {
-        let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(reqwest::redirect::Policy::none());
-        builder.tls_backend_preconfigured(tls).build().map(Self)
+        let build = |for_loopback| create_builder(tls.clone(), for_loopback).timeout(REQUEST_TIMEOUT).build();
+        Ok(Self { remote_client: build(false)?, loopback_client: build(true)? })
+    }
+
+    fn select_client(&self, url: &Url) -> &reqwest::Client {
+        if is_loopback(url) { &self.loopback_client } else { &self.remote_client }
+    }
+
+    /// Returns a `GET` request to pass to [`Self::fetch_bytes`] or [`Self::fetch_json`].
+    pub fn build_get(&self, url: &Url) -> reqwest::RequestBuilder {
+        self.select_client(url).get(url.clone())
     }
 
     /// Returns a `POST` request to pass to [`Self::fetch_bytes`] or [`Self::fetch_json`].
     pub fn build_post(&self, url: &Url) -> reqwest::RequestBuilder {
-        self.0.post(url.clone())
+        self.select_client(url).post(url.clone())
     }
 
     /// Sends `request`, whose URL is `url`, and returns the status and the body of any response.
@@ -128,7 +162,7 @@ impl ExternalClient {
 
     /// Sends `GET url` and parses the JSON response.
     pub async fn get_json<T: DeserializeOwned>(&self, url: &Url) -> Result<T, ExternalError> {
-        Self::fetch_json(url, self.0.get(url.clone())).await
+        Self::fetch_json(url, self.build_get(url)).await
     }
 
     /// Fetches the discovery document of `issuer`, and checks that it describes that issuer.

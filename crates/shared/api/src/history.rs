@@ -76,6 +76,9 @@ pub struct HoldList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ChangeRetention {
+    /// The site whose own rules change. Without it, those of the fleet change.
+    #[serde(default)]
+    pub site: Option<String>,
     /// The event types whose rules change. An empty list changes the rule for all other types.
     pub types: Vec<String>,
     /// For how long after their receipt the events are kept; `null` removes the rules.
@@ -92,6 +95,12 @@ pub struct RetentionPolicy {
     pub type_max_age_seconds: BTreeMap<String, u64>,
     /// The age limit of all other types.
     pub default_max_age_seconds: Option<u64>,
+    /// The own rules of each of the caller's sites that has any.
+    #[serde(default)]
+    pub sites: BTreeMap<String, SiteRules>,
+    /// The erasures of the sites that the caller administers, oldest first.
+    #[serde(default)]
+    pub erasures: Vec<crate::erasure::ErasureInfo>,
     /// If a recent change deletes more than the rules before it: when the daily pass starts to apply it.
     #[serde(default)]
     pub scheduled_from: Option<String>,
@@ -103,6 +112,15 @@ pub struct RetentionPolicy {
     pub unrecorded_types: Vec<String>,
     /// The latest expiries, oldest first. The transparency log has all of them.
     pub expiries: Vec<ExpiryInfo>,
+}
+
+/// The rules of one site. They replace the fleet's rule for the same type, and that for other types.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteRules {
+    /// The age limit of each event type that has one, in seconds.
+    pub type_max_age_seconds: BTreeMap<String, u64>,
+    /// The age limit of the types that have no rule of the site or of the fleet.
+    pub default_max_age_seconds: Option<u64>,
 }
 
 /// One commit of retention.
@@ -212,6 +230,10 @@ pub struct NodeJobStatus {
     pub expired_payload_bytes: u64,
     /// Entries that are old enough for a rule, and that a hold keeps.
     pub held_entries: u64,
+    /// The holds that can keep those entries, each with whether its window has lost entries. Such a hold keeps every
+    /// entry of the fleet that can precede its end.
+    #[serde(default)]
+    pub holds: BTreeMap<String, bool>,
     /// The robots with payloads that arrived after their sequences had expired, and that are neither proven copies nor
     /// proven forks. Those payloads are stored and not served.
     #[serde(default)]

@@ -2,10 +2,13 @@
 //!
 //! The responses are sequences of [`Frame`]s. Only a client of the same release reads them.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::progress::{HeaderFields, StallTimer};
 use crate::query::{QueryFormat, SelectionRequest};
 use crate::{ApiError, Method, Request, Response};
 
@@ -19,6 +22,8 @@ pub const PART_PATH: &str = "/v1/export/part";
 pub const FRAMES_MEDIA_TYPE: &str = "application/vnd.cbb.frames";
 /// The lengths of a frame and of its attachment.
 const FRAME_PREFIX_BYTES: usize = 16;
+/// A longer chunk has data, or so many heartbeats that the network and not the node has delayed them.
+const MAX_HEARTBEAT_CHUNK_BYTES: usize = 64;
 /// Memory for more of a frame is allocated only as it arrives.
 const MAX_PREALLOCATED_BYTES: usize = 4 << 20;
 
@@ -72,13 +77,15 @@ pub enum Frame {
     /// Optional: parts that [`Frame::Parts`] will probably repeat. If the node then fails, [`Frame::End`] follows.
     Prefetch(PartList),
     /// After [`Frame::Prefetch`]: the response headers that describe the result.
-    Headers(Vec<(String, Bytes)>),
+    Headers(HeaderFields),
     /// The parts of the result.
     Parts(PartList),
     /// A section is attached. Those of an export are in the order of the file, and a query's registry is its first.
     Section,
     /// For a query, the JSON of the node's claims is attached.
     End,
+    /// A heartbeat, at any position. Its attachment is padding. [`FrameReader`] skips it.
+    Progress,
 }
 
 impl Frame {
@@ -102,33 +109,36 @@ pub fn create_part_request(ticket: Bytes) -> Request {
 pub struct FrameReader {
     response: Response,
     unread: Bytes,
+    timer: Arc<StallTimer>,
 }
 
 impl FrameReader {
     /// Starts at the beginning of `response`.
     pub fn new(response: Response) -> Self {
-        Self { response, unread: Bytes::new() }
+        Self::with_timer(response, Arc::default())
+    }
+
+    /// Like [`Self::new`], and records the progress of `response` in `timer`.
+    pub fn with_timer(response: Response, timer: Arc<StallTimer>) -> Self {
+        Self { response, unread: Bytes::new(), timer }
     }
 
     /// Returns the next frame and its attachment. The end of the response is an error.
     pub async fn read_frame(&mut self) -> Result<(Frame, Bytes), ApiError> {
-        let mut prefix = self.read_exact(FRAME_PREFIX_BYTES).await?;
-        let frame = self.read_exact(prefix.get_u64_le() as usize).await?;
-        let frame = postcard::from_bytes(&frame).map_err(|error| self.create_error(error))?;
-        Ok((frame, self.read_exact(prefix.get_u64_le() as usize).await?))
-    }
-
-    /// Like [`Self::read_frame`], and fails as soon as a health check of the node takes longer than `timeout`.
-    pub async fn read_frame_while_healthy(&mut self, timeout: std::time::Duration) -> Result<(Frame, Bytes), ApiError> {
-        let previous = self.response.health_timeout.replace(timeout);
-        let result = self.read_frame().await;
-        self.response.health_timeout = previous;
-        result
+        loop {
+            let mut prefix = self.read_exact(FRAME_PREFIX_BYTES).await?;
+            let frame = self.read_exact(prefix.get_u64_le() as usize).await?;
+            let frame = postcard::from_bytes(&frame).map_err(|error| self.create_error(error))?;
+            match (frame, self.read_exact(prefix.get_u64_le() as usize).await?) {
+                (Frame::Progress, _) => self.timer.record_heartbeat(),
+                frame => return Ok(frame),
+            }
+        }
     }
 
     /// Waits for the end of the response, so that its connection can be used again.
     pub async fn finish(mut self) {
-        let _ = self.response.read_chunk().await;
+        while let Ok(Some(_)) = self.response.read_chunk().await {}
     }
 
     /// Returns the error for a response that has a defect.
@@ -145,6 +155,9 @@ impl FrameReader {
             if self.unread.is_empty() {
                 let chunk = self.response.read_chunk().await?;
                 self.unread = chunk.ok_or_else(|| self.create_error("it ends before its last frame"))?;
+                if self.unread.len() > MAX_HEARTBEAT_CHUNK_BYTES {
+                    self.timer.record_data(self.unread.len());
+                }
             }
             bytes.put_slice(&self.unread.split_to(self.unread.len().min(length - bytes.len())));
         }

@@ -239,9 +239,12 @@ pub struct SearchRequest {
     /// Text that the payload must contain.
     #[serde(default)]
     pub text: Option<String>,
-    /// Conditions on a JSON payload, such as `motor.current>12` or `state=fault`.
+    /// Conditions on a JSON or ROS payload, such as `motor.current>12` or `state=fault`.
     #[serde(default)]
     pub fields: Vec<String>,
+    /// Paths in a JSON or ROS payload, whose values the response has in `event_fields`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub select: Vec<String>,
     /// Matches only events that are flagged as urgent.
     #[serde(default)]
     pub urgent: bool,
@@ -251,7 +254,7 @@ pub struct SearchRequest {
     /// The largest number of events to return.
     #[serde(default)]
     pub limit: Option<usize>,
-    /// Returns counts in place of events, grouped by any of `site`, `robot`, `zone`, `type` and `day`.
+    /// Returns counts in place of events, grouped by any of `site`, `robot`, `zone`, `type`, `hour`, `day` and `week`.
     /// An empty list gives the total alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub count_by: Option<Vec<String>>,
@@ -306,7 +309,10 @@ pub struct EventRow {
     pub latest: String,
     /// The robot's own clock, which proves nothing.
     pub wall_time: String,
-    /// The payload; absent when it is redacted.
+    /// Whether the robot has signed only the payload's digest, and the cluster has not saved the payload.
+    #[serde(default)]
+    pub payload_deferred: bool,
+    /// The payload; absent when it is redacted or deferred.
     #[serde(default)]
     pub payload_base64: Option<String>,
     /// The entries that this one cites.
@@ -364,6 +370,9 @@ pub struct ResultSummary {
     pub unknown_types: Vec<String>,
     /// The robots whose record is unbroken across the window.
     pub covered: Vec<String>,
+    /// The robots that were out of service, and are neither covered nor incomplete.
+    #[serde(default)]
+    pub suspended: Vec<String>,
     /// The robots whose records do not show whether they were in the selected area.
     pub unlocated: Vec<String>,
     /// The missing spans of all other robots.
@@ -484,7 +493,7 @@ pub struct SearchResponse {
     pub incomplete: bool,
     /// With `count_by`: the number of matches.
     pub total_count: Option<u64>,
-    /// With `count_by`: the counted events whose bounds extend past the range or, by `day`, past their day.
+    /// With `count_by`: the counted events whose bounds extend past the range or past their hour, day or week.
     pub uncertain_count: Option<u64>,
     /// With `count_by`: a row for each combination that has matches, with those fields and `count`.
     #[serde(default)]
@@ -492,7 +501,7 @@ pub struct SearchResponse {
     pub counts: Vec<serde_json::Value>,
     /// With `fields`: the payloads that met every other condition.
     pub searched_payload_count: Option<u64>,
-    /// With `fields`: those of them that are not JSON, and so can hide a match.
+    /// With `fields`: those of them that cannot be decoded, and so can hide a match.
     pub undecodable_payload_count: Option<u64>,
     /// With `fields`: the paths that none of them has.
     #[serde(default)]
@@ -500,6 +509,10 @@ pub struct SearchResponse {
     /// The site of each element of `events`.
     #[serde(default)]
     pub event_sites: Vec<String>,
+    /// With `select`: for each element of `events`, an object with the selected fields by their paths.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub event_fields: Vec<Box<serde_json::value::RawValue>>,
     /// Whether there are more matches than the limit.
     pub truncated: bool,
     /// Whether the search ended before it had read the whole range.

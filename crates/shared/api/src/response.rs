@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use reqwest::StatusCode;
 use reqwest::header::HeaderMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::client::{Endpoint, UNRESPONSIVE_TIMEOUT};
+use crate::endpoint::Endpoint;
 use crate::error::{ApiError, describe_root_cause};
+use crate::progress::{BlockDecoder, Element, PROGRESS_HEADER, StallTimer, decode_head};
 
 /// The size up to which the TLS records of a body are joined into one chunk.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -22,40 +24,106 @@ pub struct Response {
     endpoint: Endpoint,
     /// An empty chunk ends the body.
     chunks: mpsc::Receiver<Result<Bytes, ApiError>>,
-    /// A health check slower than this interrupts the body. `None` if the body has its own checks.
-    pub(crate) health_timeout: Option<Duration>,
     _receiving_task: JoinSet<()>,
 }
 
-/// Returns the next bytes of `response`, or none at its end.
-async fn receive_chunk(response: &mut reqwest::Response) -> reqwest::Result<Bytes> {
-    let mut parts = Vec::from_iter(response.chunk().await?);
-    let receive_more = async {
-        while (1..CHUNK_BYTES).contains(&parts.iter().map(Bytes::len).sum())
-            && let Some(part) = response.chunk().await?
-        {
-            parts.push(part);
+/// Reads what a node sends, without its heartbeats.
+struct Receiver {
+    response: reqwest::Response,
+    endpoint: Endpoint,
+    /// `None` if the response has no heartbeats.
+    decoder: Option<BlockDecoder>,
+    undecoded: Bytes,
+}
+
+impl Receiver {
+    async fn receive_element(&mut self) -> Result<Option<Element>, String> {
+        loop {
+            let element = match &mut self.decoder {
+                Some(decoder) => decoder.decode_element(&mut self.undecoded),
+                None => Some(std::mem::take(&mut self.undecoded))
+                    .filter(|bytes| !bytes.is_empty())
+                    .map(|bytes| Element::Data { bytes, ends_block: false }),
+            };
+            if element.is_some() {
+                return Ok(element);
+            }
+            let chunk = tokio::select! {
+                biased;
+                chunk = self.response.chunk() => chunk.map_err(|error| describe_root_cause(&error))?,
+                cause = self.endpoint.watch_silence(self.decoder.is_some()) => return Err(cause),
+            };
+            let Some(chunk) = chunk else { return Ok(None) };
+            self.undecoded = chunk;
         }
-        Ok(())
-    };
-    tokio::time::timeout(CHUNK_TIMEOUT, receive_more).await.unwrap_or(Ok(()))?;
-    Ok(parts.concat().into())
+    }
+
+    /// Reads the real status and headers, and records the heartbeats before them in `timer`.
+    async fn receive_head(&mut self, timer: &StallTimer) -> Result<(StatusCode, HeaderMap), String> {
+        if self.decoder.is_none() {
+            return Ok((self.response.status(), self.response.headers().clone()));
+        }
+        let mut block = Vec::new();
+        loop {
+            match self.receive_element().await?.ok_or("the response ends before its head")? {
+                Element::Heartbeat => timer.record_heartbeat(),
+                Element::Data { bytes, ends_block } => {
+                    block.extend_from_slice(&bytes);
+                    if ends_block {
+                        return decode_head(&block);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Cancel safe.
+    async fn receive_data(&mut self) -> Result<Option<Bytes>, String> {
+        loop {
+            match self.receive_element().await? {
+                Some(Element::Heartbeat) => {}
+                Some(Element::Data { bytes, .. }) => return Ok(Some(bytes)),
+                None => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns the next bytes of the body, or none at its end.
+    async fn receive_chunk(&mut self) -> Result<Bytes, String> {
+        let mut parts = Vec::from_iter(self.receive_data().await?);
+        let receive_more = async {
+            while (1..CHUNK_BYTES).contains(&parts.iter().map(Bytes::len).sum())
+                && let Some(part) = self.receive_data().await?
+            {
+                parts.push(part);
+            }
+            Ok::<_, String>(())
+        };
+        tokio::time::timeout(CHUNK_TIMEOUT, receive_more).await.unwrap_or(Ok(()))?;
+        Ok(parts.concat().into())
+    }
 }
 
 impl Response {
-    /// Starts receiving the body in a task, which the runtime keeps on the connection's thread. A
+    /// Waits for the real head of `response`, and returns its status. An error is the cause of a failed connection.
+    ///
+    /// The body is received in a task, which the runtime keeps on the connection's thread. A
     /// reader on another thread would cost two wake-ups per 16 KiB, which limits it to 300 MB/s.
-    pub(crate) fn new(response: reqwest::Response, endpoint: Endpoint) -> Self {
-        let (headers, base_url) = (response.headers().clone(), endpoint.base_url.clone());
-        let body = stream::try_unfold(response, |mut response| async move {
-            let chunk = receive_chunk(&mut response).await?;
-            Ok((!chunk.is_empty()).then_some((chunk, response)))
+    pub(crate) async fn receive(
+        response: reqwest::Response,
+        endpoint: Endpoint,
+        timer: &StallTimer,
+    ) -> Result<(StatusCode, Self), String> {
+        let decoder = response.headers().contains_key(PROGRESS_HEADER).then(BlockDecoder::default);
+        let mut receiver = Receiver { response, endpoint: endpoint.clone(), decoder, undecoded: Bytes::new() };
+        let (status, headers) = receiver.receive_head(timer).await?;
+        let body = stream::try_unfold(receiver, |mut receiver| async move {
+            let chunk = receiver.receive_chunk().await?;
+            Ok((!chunk.is_empty()).then_some((chunk, receiver)))
         });
-        let interrupt = move |error: reqwest::Error| ApiError::Interrupted {
-            endpoint: base_url.to_string(),
-            cause: describe_root_cause(&error),
-        };
-        Self::start(headers, endpoint, body.map_err(interrupt)).with_health_timeout(UNRESPONSIVE_TIMEOUT)
+        let base_url = endpoint.base_url.clone();
+        let body = body.map_err(move |cause| ApiError::Interrupted { endpoint: base_url.to_string(), cause });
+        Ok((status, Self::start(headers, endpoint, body)))
     }
 
     fn start(
@@ -74,7 +142,7 @@ impl Response {
                 }
             }
         });
-        Self { headers, endpoint, chunks, health_timeout: None, _receiving_task: task }
+        Self { headers, endpoint, chunks, _receiving_task: task }
     }
 
     /// Returns a response with the same headers, and the body that `convert` makes of this one.
@@ -92,11 +160,6 @@ impl Response {
     {
         let endpoint = self.endpoint.clone();
         move |headers, body| Self::start(headers, endpoint, body)
-    }
-
-    /// Interrupts a stalled body as soon as a health check of its node takes longer than `timeout`.
-    pub fn with_health_timeout(self, timeout: Duration) -> Self {
-        Self { health_timeout: Some(timeout), ..self }
     }
 
     /// Returns the rest of the body.
@@ -118,21 +181,14 @@ impl Response {
 
     /// Returns the next part of the body, or `None` at its end.
     ///
-    /// A slow node is awaited for as long as it answers health checks. A
-    /// truncated body is an error, never a normal end.
+    /// A slow node is awaited for as long as it sends heartbeats. A truncated body is an error, never a normal end.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ApiError> {
-        let timeout = self.health_timeout.unwrap_or_default();
-        let cause = tokio::select! {
-            biased;
-            chunk = self.chunks.recv() => match chunk {
-                Some(chunk) => return Ok(Some(chunk?).filter(|chunk| !chunk.is_empty())),
-                None => "its reader has failed".to_owned(),
-            },
-            () = self.endpoint.wait_until_unresponsive(timeout), if self.health_timeout.is_some() => {
-                format!("no answer to a health check within {timeout:?}")
+        match self.chunks.recv().await {
+            Some(chunk) => Ok(Some(chunk?).filter(|chunk| !chunk.is_empty())),
+            None => {
+                Err(ApiError::Interrupted { endpoint: self.endpoint().into(), cause: "its reader has failed".into() })
             }
-        };
-        Err(ApiError::Interrupted { endpoint: self.endpoint().to_owned(), cause })
+        }
     }
 
     /// Reads the remaining body into memory.

@@ -21,6 +21,10 @@ pub const LOCATE_ROBOT_PATH: &str = "/v1/robots/locate";
 pub const REVOKE_ROBOT_PATH: &str = "/v1/robots/revoke";
 /// `POST` [`RetireRobot`].
 pub const RETIRE_ROBOT_PATH: &str = "/v1/robots/retire";
+/// `POST` [`ChangeService`].
+pub const SUSPEND_ROBOT_PATH: &str = "/v1/robots/suspend";
+/// `POST` [`ChangeService`].
+pub const RESUME_ROBOT_PATH: &str = "/v1/robots/resume";
 /// With an enrolment token as the credential: `GET` the [`EnrollmentOffer`], then `POST` [`RobotKeys`].
 pub const ENROLLMENT_PATH: &str = "/v1/enrollment";
 
@@ -170,6 +174,14 @@ pub struct RetireRobot {
     pub name: String,
 }
 
+/// Takes a robot out of service, or puts it back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeService {
+    /// The robot's name.
+    pub name: String,
+}
+
 /// One of a robot's keys.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RobotKeyInfo {
@@ -189,8 +201,12 @@ pub struct RobotInfo {
     pub name: String,
     /// Its latest site.
     pub site: String,
-    /// `active`, `revoked` or `retired`.
+    /// `active`, `suspended`, `revoked` or `retired`.
     pub state: String,
+    /// The user who registered the suspension that is in force.
+    pub suspended_by: Option<String>,
+    /// The start of that suspension.
+    pub suspended_at: Option<String>,
     /// The shard that stores its data.
     pub shard: u32,
     /// The names of that shard's nodes.

@@ -125,6 +125,16 @@ pub struct SiteStatus {
     pub backlog_events: u64,
     /// Their size.
     pub backlog_bytes: u64,
+    /// The connected robots of which nothing has been saved for two minutes.
+    #[serde(default)]
+    pub stalled_robot_count: usize,
+    /// The names of the first few of those.
+    #[serde(default)]
+    pub stalled_robots: Vec<String>,
+    /// The median among the robots of the time from a seal to its acknowledgement, as each has measured it recently.
+    pub median_acknowledgement_seconds: Option<f64>,
+    /// The same time for the slowest robot.
+    pub max_acknowledgement_seconds: Option<f64>,
 }
 
 /// What matters about a cluster at a glance. Sites and findings are those in the caller's scope.

@@ -35,9 +35,11 @@ pub struct StreamRequest {
     /// Only events of this type; may repeat.
     #[serde(rename = "type")]
     pub types: Vec<String>,
-    /// Only JSON payloads that meet this condition, as in a search; may repeat.
+    /// Only JSON or ROS payloads that meet this condition, as in a search; may repeat.
     #[serde(rename = "field")]
     pub fields: Vec<String>,
+    /// Adds this field of the payload to the object `fields` of each event; may repeat.
+    pub select: Vec<String>,
     /// Only events that are flagged as urgent.
     pub urgent: bool,
     /// Start with the events that were saved at this time; by default, now.
@@ -62,6 +64,7 @@ impl StreamRequest {
                 "robot" => request.robots.push(value),
                 "type" => request.types.push(value),
                 "field" => request.fields.push(value),
+                "select" => request.select.push(value),
                 "urgent" => {
                     request.urgent = value.parse().map_err(|_| format!("urgent={value:?} is neither true nor false"))?
                 }
@@ -77,7 +80,9 @@ impl StreamRequest {
             .with_parameter("urgent", self.urgent.then_some(true))
             .with_parameter("from", self.from.as_ref())
             .with_parameter("cursor", self.cursor.as_ref());
-        for (name, values) in [("robot", &self.robots), ("type", &self.types), ("field", &self.fields)] {
+        for (name, values) in
+            [("robot", &self.robots), ("type", &self.types), ("field", &self.fields), ("select", &self.select)]
+        {
             request = values.iter().fold(request, |request, value| request.with_parameter(name, Some(value)));
         }
         request
@@ -96,6 +101,8 @@ pub enum GapReason {
     LogUnreadable,
     /// The log lists entries that no replica holds. They were never acknowledged, or every copy is lost.
     Absent,
+    /// No replica holds entries that were acknowledged, and the log can lack them.
+    RecorderLoss,
 }
 
 /// Events that a stream can have missed.

@@ -11,7 +11,7 @@ pub enum WindowError {
     /// The text is in none of the accepted forms.
     #[error(
         "{parameter} {text:?} is not a time: expected RFC 3339 (2027-01-08T14:02:10Z), \
-         or a time in the site's time zone (14:02:10 with a date, or 2027-01-08T14:02:10)"
+         or a time in the site's time zone (14:02:10 with a date, 2027-01-08T14:02:10, or 2027-01-08)"
     )]
     Unparsable { parameter: &'static str, text: String },
     /// `date` is not a calendar date.
@@ -46,25 +46,32 @@ const MAX_YEAR: i16 = 2200;
 /// Returns the window `from` to `to` in nanoseconds since the Unix epoch.
 ///
 /// A time without an offset is read in `time_zone`; a time of day also needs `date`.
+/// A plain date is the start of that day as `from`, and its last nanosecond as `to`.
 pub fn parse_window(from: &str, to: &str, date: Option<&str>, time_zone: &str) -> Result<(i64, i64), WindowError> {
     let from_ns = parse_instant("from", from, date, time_zone)?;
-    let to_ns = parse_instant("to", to, date, time_zone)?;
+    let to_ns = parse_end("to", to, date, time_zone)?;
     if from_ns > to_ns {
         return Err(WindowError::Reversed { from: format_time(from_ns), to: format_time(to_ns) });
     }
     Ok((from_ns, to_ns))
 }
 
-/// Returns one time as [`parse_window`] reads it. Errors call it `parameter`.
+/// Returns one time as [`parse_window`] reads `to`. Errors call it `parameter`.
+pub fn parse_end(parameter: &'static str, text: &str, date: Option<&str>, time_zone: &str) -> Result<i64, WindowError> {
+    match parse_plain_date(text.trim()).and_then(|day| day.tomorrow().ok()) {
+        Some(next_day) => Ok(parse_instant(parameter, &next_day.to_string(), date, time_zone)? - 1),
+        None => parse_instant(parameter, text, date, time_zone),
+    }
+}
+
+/// Returns one time as [`parse_window`] reads `from`. Errors call it `parameter`.
 pub fn parse_instant(
     parameter: &'static str,
     text: &str,
     date: Option<&str>,
     time_zone: &str,
 ) -> Result<i64, WindowError> {
-    let parse_date = |text: &str| {
-        Date::strptime("%Y-%m-%d", text.trim()).map_err(|_| WindowError::InvalidDate { text: text.into() })
-    };
+    let parse_date = |text: &str| parse_plain_date(text.trim()).ok_or(WindowError::InvalidDate { text: text.into() });
     parse_time(parameter, text.trim(), date.map(parse_date).transpose()?, time_zone)
 }
 
@@ -74,10 +81,19 @@ pub fn format_time(time_ns: i64) -> String {
     format!("{:.9}", timestamp.expect("jiff covers every i64 of nanoseconds"))
 }
 
+fn parse_plain_date(text: &str) -> Option<Date> {
+    Date::strptime("%Y-%m-%d", text).ok()
+}
+
 fn parse_time(parameter: &'static str, text: &str, date: Option<Date>, time_zone: &str) -> Result<i64, WindowError> {
-    let timestamp = match text.parse::<Timestamp>() {
-        Ok(timestamp) => timestamp,
-        Err(_) => {
+    let timestamp = match (text.parse::<Timestamp>(), parse_plain_date(text)) {
+        (Ok(timestamp), _) => timestamp,
+        // The clocks of some zones skip or repeat midnight, and the day then starts at its first instant.
+        (_, Some(day)) => {
+            let start = day.to_zoned(find_time_zone(time_zone)?);
+            start.map_err(|_| WindowError::OutOfRange { parameter, text: text.into() })?.timestamp()
+        }
+        _ => {
             let local = parse_local_time(parameter, text, date)?;
             resolve_local_time(parameter, local, time_zone)?
         }
@@ -106,8 +122,12 @@ fn parse_local_time(parameter: &'static str, text: &str, date: Option<Date>) -> 
     Ok(date.to_datetime(time))
 }
 
+fn find_time_zone(name: &str) -> Result<TimeZone, WindowError> {
+    TimeZone::get(name).map_err(|_| WindowError::UnknownTimeZone { name: name.into() })
+}
+
 fn resolve_local_time(parameter: &'static str, local: DateTime, time_zone: &str) -> Result<Timestamp, WindowError> {
-    let zone = TimeZone::get(time_zone).map_err(|_| WindowError::UnknownTimeZone { name: time_zone.into() })?;
+    let zone = find_time_zone(time_zone)?;
     let time_zone = time_zone.to_owned();
     let format_reading = |offset| match jiff::tz::Offset::to_timestamp(offset, local) {
         Ok(timestamp) => timestamp.display_with_offset(offset).to_string(),
@@ -150,6 +170,18 @@ mod tests {
     }
 
     #[test]
+    fn plain_date_is_the_whole_day_in_the_time_zone() {
+        for (day, time_zone, expected) in [
+            ("2027-01-08", "Europe/Berlin", ["2027-01-07T23:00:00.000000000Z", "2027-01-08T22:59:59.999999999Z"]),
+            ("2026-10-25", "Europe/Berlin", ["2026-10-24T22:00:00.000000000Z", "2026-10-25T22:59:59.999999999Z"]),
+            ("2018-11-04", "America/Sao_Paulo", ["2018-11-04T03:00:00.000000000Z", "2018-11-05T01:59:59.999999999Z"]),
+        ] {
+            let (from, to) = parse_window(day, day, None, time_zone).unwrap();
+            assert_eq!([from, to].map(format_time), expected);
+        }
+    }
+
+    #[test]
     fn names_both_readings_of_ambiguous_time() {
         let message = parse_instant("02:30:00", Some("2026-10-25")).unwrap_err().to_string();
         assert!(message.contains("2026-10-25T02:30:00+02:00"), "{message}");
@@ -164,7 +196,7 @@ mod tests {
             ("14:02:10", Some("2027-02-30"), "not a valid date"),
             ("14:02:10+05:00", Some("2027-01-08"), "is not a time"),
             ("1402", Some("2027-01-08"), "is not a time"),
-            ("2027-01-08", None, "is not a time"),
+            ("2027-02-30", None, "is not a time"),
             ("25:00:00", Some("2027-01-08"), "is not a time"),
             ("", None, "is not a time"),
             ("9000-01-01T00:00:00Z", None, "supported years"),

@@ -52,6 +52,8 @@ pub struct ReportContents {
     pub title: String,
     /// The author's own account.
     pub note: String,
+    /// The event whose story opens the report; if absent, the most significant urgent one.
+    pub focus: Option<String>,
     /// The key events, as `ROBOT:SEQUENCE[@HASH]`; if absent, urgent and rare ones.
     pub events: Option<Vec<String>>,
 }

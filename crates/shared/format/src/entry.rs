@@ -7,13 +7,15 @@ use cbb_crypto::sha256;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::WriteExt;
+use crate::header::{EntryDelay, Header};
 use crate::limits::{MAX_CITATIONS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
-use crate::{Citation, FormatError, Hash, Name, Pose, Timestamp};
+use crate::{Citation, FormatError, Hash, Name};
 
 const ENTRY_DOMAIN: u8 = 0x10;
 const PAYLOAD_DOMAIN: u8 = 0x11;
 const SALT_DOMAIN: u8 = 0x12;
 const SEED_DOMAIN: u8 = 0x13;
+const DEFERRED_SALT_DOMAIN: u8 = 0x14;
 const SHA256_BLOCK_BYTES: usize = 64;
 
 /// The number of consecutive sequence numbers that share one [`SaltSeed`].
@@ -43,6 +45,11 @@ fn truncate_digest(digest: Hash) -> [u8; 16] {
 }
 
 impl Salt {
+    /// Derives the salt of the deferred payload at `sequence`. The chain discloses the seeds, so no seed may yield it.
+    pub fn derive_deferred(boot_secret: &[u8; 32], sequence: u64) -> Self {
+        Self::from_digest(sha256(&[&[DEFERRED_SALT_DOMAIN], boot_secret, &sequence.to_le_bytes()]))
+    }
+
     /// Returns the salt whose [`SaltSeed::build_salt_input`] has `digest`.
     #[inline]
     pub(crate) fn from_digest(digest: Hash) -> Self {
@@ -111,58 +118,6 @@ impl<'a> Payload<'a> {
     }
 }
 
-/// The flags that the recording program sets.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EntryFlags {
-    /// Sealed and sent at once.
-    pub urgent: bool,
-    /// A schema, map or software version that stays in force.
-    pub retained: bool,
-    /// A bridge observed the event and matched its citations; the subject signed neither.
-    pub observed: bool,
-    pub delay: EntryDelay,
-}
-
-/// How long before its entry an event can have happened. Times ascend along a chain, so an event that waited
-/// cannot always have its own.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EntryDelay(pub(crate) u8);
-
-impl EntryDelay {
-    pub const ZERO: Self = Self(0);
-    /// A longer delay needs a declared loss.
-    pub const MAX: Self = Self(u8::MAX);
-    const UNIT_NS: u32 = 2_000_000;
-
-    /// Rounds `delay_ns` up, to at most [`Self::MAX`].
-    pub fn from_nanoseconds(delay_ns: u64) -> Self {
-        delay_ns.div_ceil(Self::UNIT_NS.into()).try_into().map_or(Self::MAX, Self)
-    }
-
-    #[inline]
-    pub fn to_nanoseconds(self) -> i64 {
-        i64::from(self.0) * i64::from(Self::UNIT_NS)
-    }
-}
-
-/// The fixed-size fields of an entry.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Header {
-    /// Dense, from 0 at the genesis entry.
-    pub sequence: u64,
-    pub boot: u32,
-    /// Nanoseconds on a clock that counts suspend. Comparable only within one boot.
-    pub monotonic_time: u64,
-    /// The robot's wall clock, which is evidence and decides nothing by itself.
-    pub wall_time: Timestamp,
-    /// A lower bound on true time that increases along the chain and along merged citations.
-    pub hlc: u64,
-    /// The number of the chain's entries that were durable when this one was recorded.
-    pub durable_count: u64,
-    pub flags: EntryFlags,
-    pub pose: Option<Pose>,
-}
-
 /// One event. An empty `zone` or `source` means that there is none.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Entry<'a> {
@@ -208,6 +163,7 @@ impl Entry<'_> {
             !self.subjects.is_empty(),
             !self.citations.is_empty(),
             flags.delay != EntryDelay::ZERO,
+            flags.deferred,
         ];
         let mut fixed_fields = [0; 78];
         let mut fields = &mut fixed_fields[..];

@@ -100,6 +100,11 @@ impl Finding {
         }
     }
 
+    /// Whether the node `reported_by` found the defect itself, without a robot or a user as its submitter.
+    pub fn is_submitted_by_reporter(&self) -> bool {
+        self.submitted_by.strip_prefix("node ").is_some_and(|node| node == self.reported_by.to_string())
+    }
+
     /// Returns `evidence` without the entries that release 0.1.0 kept in it, which retention cannot delete.
     pub fn get_disclosable_evidence(&self) -> &[u8] {
         use FindingKind::{AfterRevocation, ChainRestart, InvalidSegment, UnknownKey};

@@ -15,7 +15,7 @@ pub fn get_genesis_name(name: &str) -> &str {
     let parts = name.rsplit_once('~');
     parts
         .filter(|(_, suffix)| suffix.len() == NAMESAKE_SUFFIX_DIGITS && suffix.bytes().all(is_digit))
-        .map_or(name, |it| it.0)
+        .map_or(name, |parts| parts.0)
 }
 
 cbb_crypto::define_byte_array!(

@@ -13,6 +13,9 @@ pub enum StreamClass {
     AfterRevocation,
     /// The tail of a salvaged spool.
     Unsealed,
+    /// Payload segments: copies of entries with their deferred payloads. They are no evidence of the entries, and a
+    /// reader takes from them only the bytes that match a digest in another stream.
+    Payloads,
 }
 
 /// The unit by which nodes store and replicate segments.
@@ -166,7 +169,11 @@ impl SequenceSet {
 
     /// Returns the elements that are also in `other`.
     pub fn intersect(&self, other: &Self) -> Self {
-        self.subtract(&self.subtract(other))
+        let list_overlaps = |range: SequenceRange| {
+            let start = self.0.partition_point(|held| held.last < range.first);
+            self.0[start..].iter().map_while(move |held| held.intersect(&range))
+        };
+        Self(other.0.iter().copied().flat_map(list_overlaps).collect())
     }
 }
 
@@ -182,5 +189,25 @@ impl From<Vec<SequenceRange>> for SequenceSet {
     fn from(mut ranges: Vec<SequenceRange>) -> Self {
         ranges.sort_unstable();
         ranges.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_set(bits: u64) -> SequenceSet {
+        (0..7).filter(|index| bits >> index & 1 == 1).map(|index| SequenceRange::new(index, index)).collect()
+    }
+
+    #[test]
+    fn intersects_every_pair_of_small_sets() {
+        for (left, right) in (0..128).flat_map(|left| (0..128).map(move |right| (left, right))) {
+            assert_eq!(
+                create_set(left).intersect(&create_set(right)),
+                create_set(left & right),
+                "left={left}, right={right}"
+            );
+        }
     }
 }

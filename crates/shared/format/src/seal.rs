@@ -23,8 +23,8 @@ impl From<Pose> for BoundingBox {
 }
 
 impl BoundingBox {
-    /// Returns the minimum and the maximum in metres, for x and for y. A box holds coordinates modulo
-    /// 2^32 mm, so this is the one of its aliases that is nearest to `reference`.
+    /// Returns the minimum and the maximum in metres, for x and for y. A box stores its coordinates modulo 2^32 mm, so
+    /// it stands for many boxes that are 2^32 mm apart. The result is the box nearest to `reference`.
     pub fn to_metres_near(self, reference: [f64; 2]) -> [[f64; 2]; 2] {
         const PERIOD_MM: f64 = (1_u64 << 32) as f64;
         [(self.min_x_mm, self.max_x_mm, reference[0]), (self.min_y_mm, self.max_y_mm, reference[1])].map(

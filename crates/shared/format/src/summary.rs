@@ -3,10 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::system::{Anchor, SystemEvent};
-use crate::{
-    BoundingBox, ChainRange, DecodedSegment, EntryDelay, Header, Name, Segment, StreamKey, TimeInterval, Timestamp,
-};
+use crate::{BoundingBox, ChainRange, Header, Name, StreamKey, TimeInterval, Timestamp};
 
 /// A 32-bit digest of a name. Equal digests only make a block a candidate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,7 +19,7 @@ impl NameHash {
 /// Sorted and without duplicates.
 type NameHashSet = SmallVec<[NameHash; 8]>;
 
-fn insert_names(set: &mut NameHashSet, hashes: impl Iterator<Item = NameHash>) {
+pub(crate) fn insert_names(set: &mut NameHashSet, hashes: impl Iterator<Item = NameHash>) {
     set.extend(hashes);
     set.sort_unstable();
     set.dedup();
@@ -56,20 +53,6 @@ pub struct AnchorSummary {
     pub node_time: TimeInterval,
 }
 
-impl AnchorSummary {
-    /// Summarizes the anchor entry that has `header`.
-    pub fn new(header: &Header, anchor: &Anchor) -> Self {
-        Self {
-            sequence: header.sequence,
-            boot: header.boot,
-            proven_earliest: anchor.beacon.issued.earliest,
-            request_monotonic_time: anchor.request_monotonic_time,
-            reply_monotonic_time: anchor.reply_monotonic_time,
-            node_time: anchor.node_time,
-        }
-    }
-}
-
 /// Which rare kinds of entry a range contains.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SummaryFlags(pub u16);
@@ -85,6 +68,8 @@ impl SummaryFlags {
     pub const KEY: Self = Self(1 << 6);
     /// An entry has an [`EntryDelay`].
     pub const DELAYED: Self = Self(1 << 7);
+    /// An entry has a deferred payload.
+    pub const DEFERRED: Self = Self(1 << 8);
     /// Retention has replaced some payloads by their digests.
     pub const REDACTED: Self = Self(1 << 14);
     /// Retention has deleted the entries; only a tombstone with their summary is left.
@@ -132,88 +117,13 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// Summarizes a segment that `decoded` has verified. It omits anchors for which
-    /// `is_anchor_valid` returns false.
-    pub fn extract(
-        stream: StreamKey,
-        segment: &Segment,
-        decoded: &DecodedSegment,
-        received_at: Timestamp,
-        mut is_anchor_valid: impl FnMut(&Anchor) -> bool,
-    ) -> Self {
-        let last_entry = decoded.get_entry(decoded.get_entry_count() - 1);
-        let mut summary = Self {
-            stream,
-            range: decoded.get_range(),
-            first: decoded.get_header(0).into(),
-            last: (&last_entry.header).into(),
-            received_at,
-            time_estimate: segment.get_final_seal().and_then(|seal| seal.body.time_estimate),
-            anchors: Vec::new(),
-            flags: SummaryFlags::default(),
-            citation_count: decoded.get_citations().len() as u64,
-            max_unmerged_hlc: 0,
-            payload_bytes: decoded.get_payloads().len() as u64,
-            types: SmallVec::new(),
-            retained_types: SmallVec::new(),
-            zones: SmallVec::new(),
-            subjects: SmallVec::new(),
-            last_zone: last_entry.zone.into(),
-            bounds: None,
-        };
-        insert_names(&mut summary.types, decoded.list_types().map(NameHash::new));
-        insert_names(&mut summary.zones, decoded.list_zones().map(NameHash::new));
-        insert_names(&mut summary.subjects, decoded.get_subjects().iter().map(|name| NameHash::new(name)));
-        for index in 0..decoded.get_entry_count() {
-            let header = decoded.get_header(index);
-            summary.flags.insert_if(header.flags.urgent, SummaryFlags::URGENT);
-            summary.flags.insert_if(header.flags.retained, SummaryFlags::RETAINED);
-            summary.flags.insert_if(header.flags.delay != EntryDelay::ZERO, SummaryFlags::DELAYED);
-            if header.flags.retained {
-                let entry = decoded.get_entry(index);
-                let hash =
-                    NameHash::new(&[entry.event_type, crate::OriginalTimes::split_source(entry.source).0].join("\0"));
-                insert_names(&mut summary.retained_types, [hash].into_iter());
-            }
-            summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));
-        }
-        for (index, citation) in decoded.iter_indexed_citations() {
-            if citation.token.hlc >= decoded.get_header(index).hlc {
-                summary.note_unmerged_edge(citation.token.hlc);
-            }
-        }
-        let mut clock = None;
-        for (index, event) in decoded.get_system_events() {
-            let flag = match event {
-                SystemEvent::Anchor(anchor) if is_anchor_valid(anchor) => {
-                    let anchor = AnchorSummary::new(decoded.get_header(*index), anchor);
-                    let first_boot = clock.take().filter(|&(boot, _)| boot == anchor.boot).map(|(_, first)| first);
-                    let boot = first_boot.map_or(anchor.boot, |first_boot| anchor.boot.min(first_boot));
-                    summary.anchors.push(AnchorSummary { boot, ..anchor });
-                    continue;
-                }
-                SystemEvent::Clock { first_boot } => {
-                    clock = Some((decoded.get_header(*index).boot, *first_boot));
-                    continue;
-                }
-                SystemEvent::Boot { .. } => SummaryFlags::BOOT,
-                SystemEvent::Shutdown => SummaryFlags::SHUTDOWN,
-                SystemEvent::Overflow { .. } => SummaryFlags::OVERFLOW,
-                SystemEvent::Key { .. } => SummaryFlags::KEY,
-                _ => continue,
-            };
-            summary.flags.insert_if(true, flag);
-        }
-        summary
-    }
-
     /// Returns whether an entry can have `event_type`.
     pub fn has_type(&self, event_type: &str) -> bool {
         self.types.contains(&NameHash::new(event_type))
     }
 
     /// Records an edge into this range from an entry whose `source_hlc` is not below its successor's.
-    pub fn note_unmerged_edge(&mut self, source_hlc: u64) {
+    pub fn record_unmerged_edge(&mut self, source_hlc: u64) {
         self.flags.insert_if(true, SummaryFlags::UNMERGED);
         self.max_unmerged_hlc = self.max_unmerged_hlc.max(source_hlc);
     }
@@ -222,7 +132,7 @@ impl Summary {
     pub fn merge(&mut self, next: &Self) {
         assert!(self.stream == next.stream && self.range.is_continued_by(&next.range), "summaries must be consecutive");
         if next.first.hlc <= self.last.hlc {
-            self.note_unmerged_edge(self.last.hlc);
+            self.record_unmerged_edge(self.last.hlc);
         }
         self.range.sequences.last = next.range.sequences.last;
         self.range.last_hash = next.range.last_hash;

@@ -28,7 +28,8 @@ pub const KEY: &str = "cbb.key";
 pub const RECOVERY: &str = "cbb.recovery";
 /// States that no event has named the robot's zone since the last [`RECOVERY`]. It ends each segment until one does.
 pub const UNCONFIRMED_ZONE: &str = "cbb.unconfirmed_zone";
-/// Precedes a type. Such a retained entry states that the last retained one of that type and its source is in force.
+/// The prefix of the type of a retained confirmation entry. An entry of type `cbb.confirm:T` states that the last
+/// retained entry of type `T` from the same source is still in force.
 pub const CONFIRMATION_PREFIX: &str = "cbb.confirm:";
 
 const ED25519_ALGORITHM: u8 = 1;

@@ -245,7 +245,7 @@ impl LogProofs {
             if let Some(link) = &mut checkpoint.timestamp {
                 let timestamp = &other.timestamps[link.index];
                 self.timestamps.extend((!self.timestamps.contains(timestamp)).then(|| timestamp.clone()));
-                link.index = self.timestamps.iter().take_while(|it| *it != timestamp).count();
+                link.index = self.timestamps.iter().take_while(|other_timestamp| *other_timestamp != timestamp).count();
             }
             match self.checkpoints.iter_mut().find(|own| own.note == checkpoint.note) {
                 Some(own) => {

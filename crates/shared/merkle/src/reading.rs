@@ -22,10 +22,10 @@ pub enum ReadRequestError {
     /// No trusted key signed the request.
     #[error("the request is not signed by a trusted key of its log")]
     Untrusted,
-    /// The entries are not those of the checkpoint.
+    /// The entries are not proven to be in the checkpoint.
     #[error("the entries from index {0} on are not shown to be in the checkpoint")]
     NotIncluded(u64),
-    /// The leaves are not those of their entry.
+    /// The leaves do not hash to the root that their log entry states.
     #[error("the leaves of entry {0} do not give its root")]
     WrongLeaves(u64),
 }

@@ -9,6 +9,8 @@ use cms::signed_data::{SignedData, SignerInfo};
 use der::asn1::{Int, ObjectIdentifier, OctetString};
 use der::oid::db::{rfc5911, rfc5912};
 use der::{Any, Decode, Encode, Reader, SliceReader, Tag, Tagged};
+use rsa::pkcs1::DecodeRsaPublicKey;
+use rsa::traits::PublicKeyParts;
 use serde::{Deserialize, Serialize};
 use x509_cert::Certificate;
 use x509_cert::spki::AlgorithmIdentifier;
@@ -165,7 +167,7 @@ impl TimestampAuthority {
                 }
             };
         let algorithm = match (key.algorithm.oid, curve) {
-            (rfc5912::RSA_ENCRYPTION, _) => rsa,
+            (rfc5912::RSA_ENCRYPTION | rfc5912::ID_RSASSA_PSS, _) => rsa,
             (rfc5912::ID_EC_PUBLIC_KEY, Some(rfc5912::SECP_256_R_1)) => p256,
             (rfc5912::ID_EC_PUBLIC_KEY, Some(rfc5912::SECP_384_R_1)) => p384,
             _ => {
@@ -184,10 +186,44 @@ impl TimestampAuthority {
         {
             return Err(TimestampError::Invalid("the signed attributes do not describe the content"));
         }
-        signature::UnparsedPublicKey::new(algorithm, key.subject_public_key.raw_bytes())
-            .verify(&attributes.to_der()?, signer.signature.as_bytes())
-            .map_err(|_| TimestampError::Invalid("the signature is not the authority's"))
+        let (key_bytes, message) = (key.subject_public_key.raw_bytes(), attributes.to_der()?);
+        let is_valid = if signer.signature_algorithm.oid == rfc5912::ID_RSASSA_PSS {
+            verify_pss(signer, key_bytes, digest::digest(digest_algorithm, &message).as_ref())?
+        } else {
+            signature::UnparsedPublicKey::new(algorithm, key_bytes)
+                .verify(&message, signer.signature.as_bytes())
+                .is_ok()
+        };
+        is_valid.then_some(()).ok_or(TimestampError::Invalid("the signature is not the authority's"))
     }
+}
+
+/// The parameters of RFC 4055, section 3.1. The signature must use the signer's digest, also for its mask.
+#[derive(der::Sequence)]
+struct PssParameters {
+    #[asn1(context_specific = "0")]
+    hash_algorithm: AlgorithmIdentifier<Any>,
+    #[asn1(context_specific = "1")]
+    mask_algorithm: AlgorithmIdentifier<Any>,
+    #[asn1(context_specific = "2", optional = "true")]
+    salt_length: Option<u16>,
+}
+
+/// Returns whether the RSASSA-PSS signature of `signer` covers `digest`. `aws_lc_rs` accepts only a salt as long as the digest.
+fn verify_pss(signer: &SignerInfo, key_bytes: &[u8], digest: &[u8]) -> Result<bool, TimestampError> {
+    const DEFAULT_SALT_LENGTH: u16 = 20;
+    const MIN_KEY_BYTES: usize = 256;
+    let parameters = signer.signature_algorithm.parameters.as_ref();
+    let parameters: PssParameters = parameters.ok_or(TimestampError::Invalid("PSS has no parameters"))?.decode_as()?;
+    let salt_length = parameters.salt_length.unwrap_or(DEFAULT_SALT_LENGTH).into();
+    let scheme = match digest.len() {
+        32 => rsa::Pss::new_with_salt::<rsa::sha2::Sha256>(salt_length),
+        48 => rsa::Pss::new_with_salt::<rsa::sha2::Sha384>(salt_length),
+        _ => rsa::Pss::new_with_salt::<rsa::sha2::Sha512>(salt_length),
+    };
+    let key = rsa::RsaPublicKey::from_pkcs1_der(key_bytes).ok().filter(|key| key.size() >= MIN_KEY_BYTES);
+    let key = key.ok_or(TimestampError::Invalid("PSS needs an RSA key of 2,048 to 4,096 bits"))?;
+    Ok(key.verify(scheme, digest, signer.signature.as_bytes()).is_ok())
 }
 
 /// Returns the imprint, the stated POSIX second and the upper bound of a `TSTInfo`. `x509_tsp::TstInfo` is not

@@ -114,7 +114,7 @@ impl LogProofs {
                     cosigned_time_s.into_iter().for_each(|time_s| view.add_seal_time(&leaf, time_s));
                     let verdict = match tree {
                         Some((time_ns, leaves)) => {
-                            leaves.get(leaf_index as usize).and_then(|it| Some(((*it)?, *time_ns)))
+                            leaves.get(leaf_index as usize).and_then(|leaf| Some(((*leaf)?, *time_ns)))
                         }
                         None => is_unchecked.then_some((0, i64::MAX)),
                     };

@@ -10,21 +10,23 @@ use tokio::net::TcpStream;
 use crate::get_event_loop_index;
 
 /// Tokio reports a socket's readiness on the runtime that created it. This socket registers itself
-/// again when an event loop first polls it, so that its frames no longer wake that runtime.
+/// again when another event loop polls it, so that its frames no longer wake that runtime.
 pub(crate) struct AcceptedSocket {
     /// `None` after a failed registration.
     stream: Option<TcpStream>,
-    is_on_event_loop: bool,
+    /// The index of the event loop that has registered it.
+    event_loop_index: Option<usize>,
 }
 
 impl AcceptedSocket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), is_on_event_loop: false }
+        Self { stream: Some(stream), event_loop_index: None }
     }
 
     fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(stream) = self.stream.take_if(|_| !self.is_on_event_loop && get_event_loop_index().is_some()) {
-            (self.stream, self.is_on_event_loop) = (Some(TcpStream::from_std(stream.into_std()?)?), true);
+        let index = get_event_loop_index();
+        if let Some(stream) = self.stream.take_if(|_| index.is_some() && index != self.event_loop_index) {
+            (self.stream, self.event_loop_index) = (Some(TcpStream::from_std(stream.into_std()?)?), index);
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
     }

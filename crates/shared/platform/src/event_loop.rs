@@ -1,7 +1,7 @@
 //! The single-threaded runtimes of the ingest path, and the runtime of transfers that yield to it.
 //!
 //! A thread that sleeps after every frame spends more time in the scheduler than on the frame, and a
-//! work-stealing runtime wakes two or three threads for each (`journal/ingest-speed.md`).
+//! work-stealing runtime wakes two or three threads for each (`journal/decisions/ingest-speed.md`).
 
 #![allow(clippy::disallowed_methods, reason = "the simulation starts no event loop threads")]
 
@@ -18,7 +18,7 @@ use crate::thread::ThreadKind;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EventLoopKind {
     /// Each loop owns some robots' live connections, and reads, verifies, replicates and acknowledges
-    /// their segments. Their bytes so stay in one core's cache (`journal/live-writes.md`).
+    /// their segments. Their bytes so stay in one core's cache (`journal/decisions/live-writes.md`).
     Live,
     /// Robots' backlog connections.
     BacklogUploads,
@@ -53,11 +53,11 @@ impl EventLoopKind {
     }
 
     /// Returns the index of the loop for the next task. A loop takes a run of tasks, so that a few
-    /// connections do not keep every loop awake.
-    pub(crate) fn select_index(self, core_count: usize) -> usize {
+    /// connections do not keep every loop awake. Of the live loops, only the first is always active.
+    pub(crate) fn select_index(self) -> usize {
         static SELECTION_COUNTS: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
         let run_length = match self {
-            Self::Live => 128 * core_count.min(CORES_PER_LOOP),
+            Self::Live => return 0,
             Self::BacklogUploads => 16,
             Self::BulkWrites | Self::Transfers => 1,
         };

@@ -1,20 +1,22 @@
 //! Thread pools for blocking and CPU-bound work.
 
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::EventLoopKind;
+use crate::active_loops::LoopScaler;
 use crate::thread::{ThreadKind, get_cpu_time, read_core_wait_time};
-use crate::thread_pool::ThreadPool;
+use crate::thread_pool::{Job, ThreadPool};
 
-/// A unit of blocking work.
-pub type Job = Box<dyn FnOnce() + Send>;
+static POOLS: [OnceLock<ThreadPool>; WorkClass::COUNT] = [const { OnceLock::new() }; WorkClass::COUNT];
+static ACTIVE_LOOP_COUNT: AtomicUsize = AtomicUsize::new(1);
 
-/// Selects a pool. Each has its own threads and scheduling weight, so a busy class slows the ones
-/// after it without starving them, and barely affects the ones before it.
+/// Selects a thread pool. Each pool has its own threads and scheduling weight. A busy class slows the classes listed
+/// after it without starving them, and barely affects the classes listed before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkClass {
     /// Disk writes and syncs, and other file operations that mostly wait.
@@ -57,13 +59,19 @@ pub trait Executor: Send + Sync {
 
     /// Lets fewer jobs of the classes that yield to live segments run at once if `is_congested`, and
     /// otherwise more. A class's share of a core is its threads' weight times their number.
-    /// Call it ten times a second, on a live event loop. Returns the process's present number of cores, if it is known.
+    /// It also adapts the number of active event loops.
+    /// Call it ten times a second, on the first live event loop. Returns the process's present number of cores, if it is known.
     fn adapt_limits(&self, _is_congested: bool) -> Option<usize> {
         None
     }
 
     /// Returns the number of live event loops.
     fn count_event_loops(&self) -> usize {
+        1
+    }
+
+    /// Returns the number of live event loops that the present load needs. They have the lowest indexes.
+    fn count_active_event_loops(&self) -> usize {
         1
     }
 
@@ -74,7 +82,7 @@ pub trait Executor: Send + Sync {
 
     /// Returns an event loop for one long-lived task of `kind`.
     fn select_event_loop(&self, kind: EventLoopKind) -> Handle {
-        self.get_event_loop(kind, kind.select_index(self.get_parallelism()))
+        self.get_event_loop(kind, kind.select_index())
     }
 }
 
@@ -94,6 +102,8 @@ const ELASTIC_CLASSES: [(WorkClass, usize, usize); 4] =
 const MIN_LIVE_CPU_TIME: Duration = Duration::from_millis(5);
 const MAX_PAUSE_RATIO: f64 = 12.0;
 const PAUSE_DECAY: f64 = 0.97;
+/// The calls of [`Executor::adapt_limits`] that share one count of the cores.
+const USES_PER_CORE_COUNT: u32 = 10;
 
 /// The ratio of those pauses to CPU time, and the live event loop's times at the last call.
 #[derive(Default)]
@@ -115,10 +125,33 @@ impl Pacing {
     }
 }
 
-static POOLS: [OnceLock<ThreadPool>; WorkClass::COUNT] = [const { OnceLock::new() }; WorkClass::COUNT];
+/// Adapts [`ACTIVE_LOOP_COUNT`], up to `max_count`, to the first loop's total `cpu_time` and `wait_time` for a core.
+#[expect(clippy::disallowed_methods, reason = "the simulation has one event loop")]
+fn scale_event_loops(cpu_time: Duration, wait_time: Duration, max_count: usize) {
+    static STATE: Mutex<Option<(LoopScaler, Duration, Duration, Instant)>> = Mutex::new(None);
+    let (mut state, now) = (STATE.lock(), Instant::now());
+    let (scaler, last_cpu_time, last_wait_time, last_time) =
+        state.get_or_insert_with(|| (LoopScaler::default(), cpu_time, wait_time, now));
+    let cpu_duration = cpu_time.saturating_sub(std::mem::replace(last_cpu_time, cpu_time));
+    let wait_duration = wait_time.saturating_sub(std::mem::replace(last_wait_time, wait_time));
+    let elapsed = now - std::mem::replace(last_time, now);
+    let loop_count = scaler.add_sample(ACTIVE_LOOP_COUNT.load(Ordering::Relaxed), cpu_duration, wait_duration, elapsed);
+    ACTIVE_LOOP_COUNT.store(loop_count.min(max_count), Ordering::Relaxed);
+}
 
 fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A container's manager can narrow the process's cores after its start. Counting them reads several files.
+fn get_recent_core_count() -> usize {
+    static COUNTS: Mutex<(usize, u32)> = Mutex::new((0, 0));
+    let (core_count, remaining_uses) = &mut *COUNTS.lock();
+    if *remaining_uses == 0 {
+        (*core_count, *remaining_uses) = (count_cores(), USES_PER_CORE_COUNT);
+    }
+    *remaining_uses -= 1;
+    *core_count
 }
 
 impl ThreadPoolExecutor {
@@ -146,10 +179,11 @@ impl Executor for ThreadPoolExecutor {
 
     fn adapt_limits(&self, is_congested: bool) -> Option<usize> {
         static PACING: Mutex<Option<Pacing>> = Mutex::new(None);
-        let wait_time = read_core_wait_time().unwrap_or_default();
-        let pause_ratio = PACING.lock().get_or_insert_default().update_ratio(is_congested, get_cpu_time(), wait_time);
-        // A container's manager can narrow the process's cores after its start.
-        let core_count = count_cores();
+        let (cpu_time, wait_time) = (get_cpu_time(), read_core_wait_time().unwrap_or_default());
+        let pause_ratio = PACING.lock().get_or_insert_default().update_ratio(is_congested, cpu_time, wait_time);
+        let core_count = get_recent_core_count();
+        let max_loop_count = EventLoopKind::Live.count_event_loops(core_count.min(self.get_parallelism()));
+        scale_event_loops(cpu_time, wait_time, max_loop_count);
         for (class, min_limit, threads_per_core) in ELASTIC_CLASSES {
             POOLS[class as usize]
                 .get()
@@ -165,6 +199,10 @@ impl Executor for ThreadPoolExecutor {
 
     fn count_event_loops(&self) -> usize {
         EventLoopKind::Live.count_event_loops(self.get_parallelism())
+    }
+
+    fn count_active_event_loops(&self) -> usize {
+        ACTIVE_LOOP_COUNT.load(Ordering::Relaxed)
     }
 
     fn get_event_loop(&self, kind: EventLoopKind, index: usize) -> Handle {

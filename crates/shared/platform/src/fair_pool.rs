@@ -34,6 +34,7 @@ struct State {
     /// The part of `capacity` that [`FairPool::adapt_limit`] allows.
     limit: usize,
     flow_limit: usize,
+    has_guaranteed_shares: bool,
     held: usize,
     /// The largest `held` since the last [`FairPool::adapt_limit`].
     peak_held: usize,
@@ -51,9 +52,12 @@ impl State {
         }
         let get_service = |class: WorkClass| class_costs[class as usize].unwrap_or(0) / class.get_weight();
         let waiting = self.flows.iter().filter(|(_, flow)| flow.held < self.flow_limit && !flow.waiters.is_empty());
-        let (&key, _) = waiting.min_by_key(|(key, flow)| (get_service(key.0), key.0, flow.held, flow.last_grant))?;
+        let (&key, flow) = waiting.min_by_key(|(key, flow)| (get_service(key.0), key.0, flow.held, flow.last_grant))?;
         let is_below_share = class_costs[key.0 as usize]? * total_weight < self.limit * key.0.get_weight();
-        (self.held < self.limit || is_below_share).then_some(key)
+        let is_guaranteed = self.has_guaranteed_shares
+            && flow.held < (self.limit / self.flows.len()).max(1)
+            && self.flows.values().filter(|flow| flow.held > 0).count() < 2 * self.limit;
+        (self.held < self.limit || is_below_share || is_guaranteed).then_some(key)
     }
 }
 
@@ -83,6 +87,14 @@ impl FairPool {
     /// Creates a pool of which one flow can hold all.
     pub fn new(capacity: usize) -> Self {
         Self(Arc::new(Mutex::new(State { capacity, limit: capacity, flow_limit: capacity, ..State::default() })))
+    }
+
+    /// Lets a flow below an equal share of the limit exceed that limit, so that it need not wait for long jobs of others.
+    /// For example, while one flow holds all 8 permits, a second flow gets 4 more at once. Up to twice `limit` flows
+    /// get one permit each.
+    pub fn with_guaranteed_shares(self) -> Self {
+        self.0.lock().has_guaranteed_shares = true;
+        self
     }
 
     /// Sets the capacity. A flow that holds `flow_limit` waits, so that a stalled one blocks no other.

@@ -59,8 +59,8 @@ pub enum ConnectionLimit {
     PerHost,
 }
 
-/// The connections of one listener. A whole site can be behind one address, so a host's idle
-/// connections yield to its new ones too.
+/// The connections of one listener. A whole site can be behind one address, so a new connection of a host can also
+/// close an idle connection of the same host.
 #[derive(Clone, Default)]
 pub struct ConnectionTable(Arc<Mutex<State>>);
 

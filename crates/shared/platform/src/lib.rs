@@ -4,15 +4,18 @@
 //! simulated clock, disk and network.
 
 mod accepted_socket;
+mod active_loops;
 mod clock;
 mod event_loop;
 mod executor;
 mod fair_pool;
 mod file_system;
 mod idle_connections;
+mod jobs;
 mod memory_file_system;
 mod network;
 mod overlay_file_system;
+mod progress;
 mod scheduler;
 mod system_file_system;
 mod task_group;
@@ -27,16 +30,19 @@ use rand::{Rng, SeedableRng};
 
 pub use clock::{Clock, SystemClock, TokioClock};
 pub use event_loop::{EventLoopKind, configure_event_loop, get_event_loop_index};
-pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
+pub use executor::{Executor, InlineExecutor, ThreadPoolExecutor, WorkClass};
 pub use fair_pool::{FairPool, Flow, Permit};
 pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_error};
 pub use idle_connections::{ConnectionLimit, ConnectionTable, CountedConnection};
+pub use jobs::{JobHandle, JobMonitor, JobProblem};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
-pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
+pub use network::{BoxedStream, Listener, Network, RedirectingNetwork, Stream, TcpNetwork};
 pub use overlay_file_system::OverlayFileSystem;
+pub use progress::{Progress, report_stall};
 pub use scheduler::{Congestion, Scheduler};
 pub use system_file_system::SystemFileSystem;
 pub use task_group::TaskGroup;
+pub use thread_pool::Job;
 
 tokio::task_local! {
     static INHERITED_CLASS: WorkClass;
@@ -56,6 +62,7 @@ pub struct Platform {
     pub network: Arc<dyn Network>,
     pub executor: Arc<dyn Executor>,
     pub scheduler: Arc<Scheduler>,
+    pub jobs: Arc<JobMonitor>,
     /// `None` selects the thread's generator, which the operating system seeds.
     seeded_random: Option<Arc<Mutex<StdRng>>>,
 }
@@ -69,6 +76,7 @@ impl Platform {
             network: Arc::new(TcpNetwork),
             executor: Arc::new(ThreadPoolExecutor),
             scheduler: Arc::default(),
+            jobs: Arc::default(),
             seeded_random: None,
         }
     }

@@ -1,11 +1,12 @@
 //! Divides a node between the classes of work by their weights, and each class equally between sites, peers or users.
 //!
 //! The delay of live segments is the one signal. It shrinks these pools and the [`Executor`](crate::Executor)'s.
-//! journal/scheduler.md has the measurements.
+//! journal/decisions/scheduler.md has the measurements.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{FairPool, Permit, WorkClass};
 
@@ -13,10 +14,11 @@ use crate::{FairPool, Permit, WorkClass};
 const MIN_TRANSFER_BYTES: usize = 512 << 10;
 const IDLE_TRANSFER_BYTES: usize = 4 << 20;
 /// Above this size, `transfers` also shrinks while backlog takes longer than this to save. A longer queue adds
-/// no throughput, and its fresh pages cost a tenth of a short storm's CPU (`journal/backlog-path.md`).
+/// no throughput, and its fresh pages cost a tenth of a short storm's CPU (`journal/decisions/backlog-path.md`).
 const SHORT_QUEUE_BYTES: usize = 16 << 20;
 const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(100);
 /// The size of a query's read is known only afterwards. It counts as this, within these numbers of reads at once.
+/// The number falls only while queries must yield, so a limit that a storm has lowered does not delay reads.
 const READ_BYTES: usize = 512 << 10;
 const MIN_CONCURRENT_READS: usize = 4;
 const MAX_CONCURRENT_READS: usize = 32;
@@ -27,6 +29,8 @@ const MIN_UPLOADER_COUNT: usize = 16;
 const MAX_QUERIES_PER_CORE: usize = 2;
 /// This many flows can each use their whole share of `frames` at once.
 const FRAME_SHARE_COUNT: usize = 8;
+/// A node counts as slow for this long after a slowdown. A slow disk or a busy host usually lasts for seconds.
+const SLOW_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the delay of live segments says about the last 100 ms.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,8 +47,8 @@ pub struct Congestion {
 
 /// The pools of one node. Their owners set the capacities.
 pub struct Scheduler {
-    /// The bytes that are on their way through the network and the disks, except live ones. Whichever of
-    /// those is the bottleneck, its queue is no longer than this.
+    /// The bytes in transit through the network and the disks, except the bytes of live segments. The queue at the
+    /// bottleneck, whether network or disk, is never longer than this pool.
     pub transfers: FairPool,
     /// The memory of robots' large frames from their first byte on. A slow link holds this, and not `transfers`.
     pub frames: FairPool,
@@ -53,13 +57,24 @@ pub struct Scheduler {
     /// The queries that gather evidence.
     pub queries: FairPool,
     backlog_delay: Mutex<Duration>,
+    /// The number of reads that fit into `transfers`, however low its limit is.
+    min_read_count: Mutex<usize>,
+    last_slowdown: Mutex<Option<Instant>>,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         let [transfers, frames, uploaders, queries] =
             [IDLE_TRANSFER_BYTES, IDLE_TRANSFER_BYTES, MAX_UPLOADER_COUNT, 1].map(FairPool::new);
-        Self { transfers, frames, uploaders, queries, backlog_delay: Mutex::default() }
+        Self {
+            transfers,
+            frames,
+            uploaders,
+            queries: queries.with_guaranteed_shares(),
+            backlog_delay: Mutex::default(),
+            min_read_count: Mutex::new(MIN_CONCURRENT_READS),
+            last_slowdown: Mutex::default(),
+        }
     }
 }
 
@@ -70,14 +85,11 @@ impl Scheduler {
         self.frames.set_capacity(budget_bytes / 2 * FRAME_SHARE_COUNT, budget_bytes / 2);
     }
 
-    /// Waits for the turn of one read for `user`. With a `timeout`, see [`FairPool::acquire_within`].
-    pub async fn admit_read(&self, user: u64, timeout: Option<Duration>) -> Option<Permit> {
-        let (flow, limit) = ((WorkClass::Query, user), self.transfers.get_limit());
-        let cost = READ_BYTES.clamp(limit / MAX_CONCURRENT_READS, limit / MIN_CONCURRENT_READS);
-        match timeout {
-            Some(timeout) => self.transfers.acquire_within(flow, cost, timeout).await,
-            None => Some(self.transfers.acquire(flow, cost).await),
-        }
+    /// Waits for the turn of one read for `user`.
+    pub async fn admit_read(&self, user: u64) -> Permit {
+        let limit = self.transfers.get_limit();
+        let cost = READ_BYTES.clamp(limit / MAX_CONCURRENT_READS, limit / *self.min_read_count.lock());
+        self.transfers.acquire((WorkClass::Query, user), cost).await
     }
 
     /// Whether transfers are in progress that have not yet yielded all that they can.
@@ -88,6 +100,16 @@ impl Scheduler {
     /// Notes the time from the start of the latest batch of backlog to its quorum.
     pub fn set_backlog_delay(&self, delay: Duration) {
         *self.backlog_delay.lock() = delay;
+    }
+
+    /// Records that the disk or the CPU of this node has just delayed live segments.
+    pub fn record_slowdown(&self) {
+        *self.last_slowdown.lock() = Some(Instant::now());
+    }
+
+    /// Returns whether another replica would probably serve a large read sooner than this node.
+    pub fn is_slow(&self) -> bool {
+        self.last_slowdown.lock().is_some_and(|time| time.elapsed() < SLOW_PERIOD)
     }
 
     /// Shrinks or grows the pools. Call it ten times a second.
@@ -102,6 +124,10 @@ impl Scheduler {
             min_bytes..=usize::MAX,
             IDLE_TRANSFER_BYTES,
         );
+        self.adapt_read_count(congestion);
+        if congestion.must_queries_yield {
+            self.record_slowdown();
+        }
         let to_lateness = |must_yield| if must_yield { congestion.lateness } else { 0.5 };
         self.uploaders.adapt_limit(
             to_lateness(congestion.is_saturated),
@@ -111,10 +137,18 @@ impl Scheduler {
         let max_query_count = core_count.map_or(usize::MAX, |count| count * MAX_QUERIES_PER_CORE);
         self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1..=max_query_count, usize::MAX);
     }
+
+    fn adapt_read_count(&self, congestion: Congestion) {
+        let mut read_count = self.min_read_count.lock();
+        let next_count = if congestion.must_queries_yield { *read_count / 2 } else { *read_count + 1 };
+        *read_count = next_count.clamp(MIN_CONCURRENT_READS, MAX_CONCURRENT_READS);
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -126,6 +160,30 @@ mod tests {
             scheduler.queries.get_limit()
         };
         assert_eq!([Some(1), Some(16), Some(2), None].map(get_limit), [2, 8, 4, 8]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn node_is_slow_for_a_period_after_its_queries_had_to_yield() {
+        let scheduler = Scheduler::default();
+        let is_slow_after = |must_queries_yield| {
+            scheduler.adapt_limits(Congestion { lateness: 2.0, must_queries_yield, ..Congestion::default() }, None);
+            scheduler.is_slow()
+        };
+        assert_eq!([false, true, false].map(is_slow_after), [false, true, true]);
+        tokio::time::sleep(SLOW_PERIOD).await;
+        assert!(!scheduler.is_slow());
+    }
+
+    #[tokio::test]
+    async fn limits_reads_only_while_queries_must_yield() {
+        let scheduler = Scheduler::default();
+        let count_reads = |must_queries_yield| {
+            let congestion = Congestion { lateness: 2.0, must_queries_yield, ..Congestion::default() };
+            (0..50).for_each(|_| scheduler.adapt_limits(congestion, None));
+            assert_eq!(scheduler.transfers.get_limit(), MIN_TRANSFER_BYTES);
+            Vec::from_iter(std::iter::from_fn(|| scheduler.admit_read(0).now_or_never())).len()
+        };
+        assert_eq!([false, true].map(count_reads), [MAX_CONCURRENT_READS, MIN_CONCURRENT_READS]);
     }
 
     #[tokio::test]

@@ -1,7 +1,7 @@
 //! A pool that gives each job to the thread that finished last.
 //!
 //! That thread's stack, scratch buffers and allocator cache are still in its core's cache. Tokio's
-//! blocking pool wakes the thread that has been idle longest (`journal/ingest-speed.md`).
+//! blocking pool wakes the thread that has been idle longest (`journal/decisions/ingest-speed.md`).
 
 #![allow(clippy::disallowed_methods, reason = "the simulation starts no threads")]
 
@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::Job;
 use crate::thread::{ThreadKind, get_cpu_time};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -101,7 +100,8 @@ impl ThreadPool {
             drop(state);
             std::thread::park_timeout(IDLE_TIMEOUT);
             state = self.state.lock();
-            // `submit` removes the thread that it wakes, so one that is still listed is not needed.
+            // `submit` removes the thread that it wakes from `idle_threads`. If this thread is still listed, no job
+            // needs the thread.
             if let Some(index) = state.idle_threads.iter().position(|idle| idle.id() == thread.id()) {
                 state.idle_threads.remove(index);
                 state.thread_count -= 1;
@@ -110,6 +110,9 @@ impl ThreadPool {
         }
     }
 }
+
+/// A unit of blocking work.
+pub type Job = Box<dyn FnOnce() + Send>;
 
 #[cfg(test)]
 mod tests {

@@ -1,10 +1,59 @@
 //! Requests to several replicas, of which only the fastest count.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cbb_format::NodeId;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// For how long a late node is asked last. It spans the steps of a query, so that only the first step waits for a hedge.
+const LATE_PERIOD: Duration = Duration::from_secs(2);
+
+/// The nodes that a hedge has recently overtaken.
+#[derive(Default)]
+pub struct LateNodes(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl LateNodes {
+    /// Returns whether `node` should be asked after the others.
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.lock().get(&node).is_some_and(|time| time.elapsed() < LATE_PERIOD)
+    }
+
+    /// Records that `node` has not answered in time.
+    pub fn insert(&self, node: NodeId) {
+        self.0.lock().insert(node, Instant::now());
+    }
+
+    /// Like [`collect_replies`], and records each node that has not answered although one that was called later has.
+    pub async fn collect_replies<T, F>(
+        &self,
+        nodes: &[NodeId],
+        initial_count: usize,
+        hedge_delay: Duration,
+        call: impl Fn(NodeId) -> F,
+        is_sufficient: impl Fn(&[(NodeId, T)]) -> bool,
+    ) -> Vec<(NodeId, T)>
+    where
+        F: Future<Output = Option<T>>,
+    {
+        let start_times = &Mutex::new(BTreeMap::new());
+        let watch_call = |node| {
+            start_times.lock().insert(node, Instant::now());
+            call(node).inspect(move |_| _ = start_times.lock().remove(&node))
+        };
+        let replies = collect_replies(nodes, initial_count, hedge_delay, watch_call, is_sufficient).await;
+        let last_index = nodes.iter().rposition(|node| replies.iter().any(|(sender, _)| sender == node));
+        for node in &nodes[..last_index.unwrap_or(0)] {
+            if start_times.lock().get(node).is_some_and(|time| time.elapsed() >= hedge_delay) {
+                self.insert(*node);
+            }
+        }
+        replies
+    }
+}
 
 /// Calls the first `initial_count` of `nodes`, and one more whenever `hedge_delay` passes without
 /// a reply or too few calls remain. Returns the replies as soon as `is_sufficient` accepts them,
@@ -47,7 +96,7 @@ where
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -63,6 +112,19 @@ mod tests {
         let replies = collect_replies(&nodes, 2, delay, call, |replies| replies.len() == 2).await;
         let nodes = replies.iter().map(|(node, ())| node.0).collect();
         (nodes, start.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_overtaken_node_is_late_and_only_for_a_while() {
+        let cases = [([9000, 1, 1], [true, false, false]), ([70, 9000, 9000], [false; 3]), ([1, 1, 1], [false; 3])];
+        for (delays_ms, expected) in cases {
+            let (late_nodes, nodes) = (LateNodes::default(), [0, 1, 2].map(NodeId));
+            let call = |node: NodeId| sleep(Duration::from_millis(delays_ms[node.0 as usize])).map(Some);
+            late_nodes.collect_replies(&nodes, 1, Duration::from_millis(50), call, |_| true).await;
+            assert_eq!(nodes.map(|node| late_nodes.contains(node)), expected, "{delays_ms:?}");
+            sleep(LATE_PERIOD).await;
+            assert!(!late_nodes.contains(nodes[0]));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,6 +7,6 @@ pub mod robot;
 mod tls;
 
 pub use frame::{Frame, FrameReader, FrameWriter};
-pub use hedge::collect_replies;
+pub use hedge::{LateNodes, collect_replies};
 pub use mesh::{Mesh, Peer, RobotConnection, Rpc, RpcError, TrafficClass};
 pub use tls::{TlsIdentity, TlsStream, build_pinned_http_config};

@@ -1,6 +1,6 @@
 //! The protocol between a robot and a node. Each connection carries one lane.
 //!
-//! The TLS key identifies the robot. It sends [`RobotMessage::Hello`] first, or right after its position, and need
+//! The TLS key identifies the robot. It sends [`RobotMessage::Hello`] first, or after its position and name, and need
 //! not wait for a reply before it sends more. A node answers every segment with `Saved` or `Refused`, in any order.
 
 use std::io;
@@ -16,7 +16,7 @@ use crate::{FrameReader, FrameWriter, TlsIdentity, TlsStream};
 
 /// The ALPN name of this protocol version.
 pub(crate) const PROTOCOL: &[u8] = b"cbb-robot/2";
-/// Version 1 lacks the `Position` messages. A node sends one only to a robot that has sent one.
+/// Version 1 lacks `Name`, the `Position` messages and `Capture`. A node sends these only to a robot that has sent a position.
 pub(crate) const VERSION_1_PROTOCOL: &[u8] = b"cbb-robot/1";
 /// The limit on a sealed position.
 pub const MAX_POSITION_BYTES: usize = 4096;
@@ -60,6 +60,15 @@ pub struct Holdings {
     pub backlog_bytes: u64,
 }
 
+/// How a robot's uploads perform, for the operator's status. Nothing else depends on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadReport {
+    /// The mean time from a live segment's seal to its acknowledgement since the last report, if one was acknowledged.
+    pub latency_us: Option<u32>,
+    /// How often the robot seals a segment while it is idle.
+    pub heartbeat_interval_ms: u32,
+}
+
 /// A message from a robot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RobotMessage {
@@ -67,8 +76,9 @@ pub enum RobotMessage {
         fleet: FleetId,
         lane: Lane,
     },
-    /// The frame's attachment is one segment that ends with a seal. A live segment that
-    /// `is_expedited` is not delayed to fill a batch; a backlog one is in a prioritized window.
+    /// The frame's attachment is one segment that ends with a seal or, on the backlog lane, a payload segment. A live segment that
+    /// `is_expedited` has an urgent event. It is not delayed to fill a batch, and has a share of its own in the node's
+    /// queue. A backlog one is in a prioritized window.
     Segment {
         is_expedited: bool,
     },
@@ -81,6 +91,16 @@ pub enum RobotMessage {
     /// The sealed position of the control state that the robot stores, which is empty if it has none. Sent on the live
     /// lane before `Hello`, and again after it has changed.
     Position(Vec<u8>),
+    /// Answers [`NodeMessage::Capture`] with the sequences among its `ranges` whose deferred payloads are pinned.
+    HeldPayloads {
+        id: u64,
+        held: Vec<(ChainId, SequenceSet)>,
+    },
+    /// The name in the robot's genesis entries, sent directly before `Hello`. The key alone is ambiguous if two
+    /// histories of the cluster have enrolled it under different names.
+    Name(String),
+    /// Sent with a time request on a live connection, about every ten seconds. Version 1 lacks it.
+    Report(UploadReport),
 }
 
 /// Why a segment was not saved.
@@ -88,7 +108,7 @@ pub enum RobotMessage {
 pub enum Refusal {
     /// Sending the same bytes again cannot succeed.
     Invalid { cause: String },
-    /// This node is overloaded, has no quorum or has a bad disk. Another replica may accept it now.
+    /// This node has no quorum or has a bad disk. Another replica may accept it now.
     Unavailable { cause: String, retry_after_ms: u32 },
     /// The seal's key is not registered yet, or the robot's quota is used up. Other segments may be accepted.
     Deferred { cause: String, retry_after_ms: u32 },
@@ -100,13 +120,14 @@ pub fn describe_unknown_key(key_id: cbb_format::KeyId) -> String {
     format!("key_id={key_id} is not registered for this robot")
 }
 
-/// An overloaded node's limit on one robot's live segments, other than expedited ones.
+/// An overloaded node's limit on one robot's live segments. The robot may have one batch unanswered, which it merges
+/// into few segments, or two while `interval_ms` is 0, and one batch of urgent segments. Version 1 calls this `Throttle`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Throttle {
-    /// The mean time between two batches, each of which the robot merges into few segments. A batch also
-    /// waits for the answer to the last.
+pub struct LiveCredit {
+    /// Half of the time that a batch can expect to wait, which scales the robot's timeouts and periodic messages.
+    /// A robot of version 1 also keeps this time between two batches.
     pub interval_ms: u16,
-    /// The size of a batch. A larger one must be followed by a proportionally longer time.
+    /// The size of a batch, rounded up to a segment.
     pub batch_bytes: NonZeroU32,
 }
 
@@ -130,11 +151,16 @@ pub enum NodeMessage {
     Prioritize { window: TimeInterval },
     /// The node is closing the connection.
     Rejected { cause: String },
-    /// Replaces the limit on this live connection. It follows each `Time`, and the first message after a change.
-    Throttle(Option<Throttle>),
+    /// Replaces the credit of this live connection; `None` is unlimited. It follows each `Time`, and the first answer
+    /// after a change.
+    LiveCredit(Option<LiveCredit>),
     /// The robot should store `position` if it still has `replaced`, which the cluster has or has recorded as lost. With
     /// `is_other_history`, the epochs of earlier placements no longer count.
     Position { replaced: Vec<u8>, position: Vec<u8>, is_other_history: bool },
+    /// As `Saved`, for a payload segment. A segment of the chain can have the same range.
+    PayloadsSaved { chain: ChainId, range: ChainRange },
+    /// Pin and upload the deferred payloads of `window`, also later ones, and those of the entries in `ranges`.
+    Capture { id: u64, window: TimeInterval, ranges: Vec<(ChainId, SequenceRange)> },
 }
 
 /// Splits a connection into its framed halves.
@@ -154,18 +180,21 @@ pub async fn connect(
     open_connection(platform, identity, node, VERSION_1_PROTOCOL, &[RobotMessage::Hello { fleet, lane }]).await
 }
 
-/// As [`connect`] for the live lane, and presents `position`. Also returns whether the node takes positions.
-pub async fn connect_with_position(
+/// As [`connect`], and presents `name` and the live lane's `position`. Also returns whether the node takes positions.
+pub async fn connect_with_name(
     platform: &Platform,
     identity: &TlsIdentity,
     node: &NodeContact,
     fleet: FleetId,
-    position: Vec<u8>,
+    lane: Lane,
+    name: &str,
+    position: Option<Vec<u8>>,
 ) -> io::Result<((Reader, Writer), bool)> {
-    let messages = [RobotMessage::Position(position), RobotMessage::Hello { fleet, lane: Lane::Live }];
+    let greeting = [RobotMessage::Name(name.to_owned()), RobotMessage::Hello { fleet, lane }];
+    let messages = Vec::from_iter(position.map(RobotMessage::Position).into_iter().chain(greeting));
     match open_connection(platform, identity, node, PROTOCOL, &messages).await {
         Err(error) if error.kind() == io::ErrorKind::Unsupported => {
-            Ok((connect(platform, identity, node, fleet, Lane::Live).await?, false))
+            Ok((connect(platform, identity, node, fleet, lane).await?, false))
         }
         result => Ok((result?, true)),
     }

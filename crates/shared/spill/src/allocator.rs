@@ -109,7 +109,8 @@ pub fn check_space() -> Result<(), OutOfSpace> {
 
 /// Returns `size` bytes of a file, or `None` after counting them as heap.
 fn allocate_if_over_limit(size: usize) -> Option<NonNull<u8>> {
-    let add_size = |used_bytes: u64| Some(used_bytes + size as u64).filter(|&it| it <= HEAP_LIMIT_BYTES.load(Relaxed));
+    let add_size =
+        |used_bytes: u64| Some(used_bytes + size as u64).filter(|&total| total <= HEAP_LIMIT_BYTES.load(Relaxed));
     if size < MIN_COUNTED_BYTES || HEAP_BYTES.try_update(Relaxed, Relaxed, add_size).is_ok() {
         return None;
     }

@@ -92,9 +92,9 @@ impl FileSet {
     pub(crate) fn allocate(&mut self, size: usize, directory: &Path, limit_bytes: u64) -> io::Result<NonNull<u8>> {
         let (size, process_id) = (size.next_multiple_of(ALIGNMENT), std::process::id());
         let is_shared = size < OWN_FILE_BYTES;
-        let has_room =
+        let has_capacity =
             |file: &SpillFile| file.process_id == process_id && file.used_bytes + size <= file.mapping.length;
-        let address = match self.shared_file.filter(|address| is_shared && has_room(&self.files[address])) {
+        let address = match self.shared_file.filter(|address| is_shared && has_capacity(&self.files[address])) {
             Some(address) => address,
             None => {
                 let length = if is_shared { SHARED_FILE_BYTES } else { size };

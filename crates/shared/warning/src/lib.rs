@@ -45,6 +45,8 @@ pub enum WarningKind {
     TimedOut,
     /// A search could not evaluate a field condition on some payloads.
     PayloadsUndecodable,
+    /// Deferred payloads that may be saved could not be read.
+    PayloadsUnavailable,
     /// An explanation did not read every entry that could lead to its event.
     AncestryIncomplete,
     /// A node did not answer, and can hold a part of the list.
@@ -81,6 +83,8 @@ pub enum WarningKind {
     CoverageOfDeliveredMessages,
     /// A relay dates its events by their receipt.
     DatedByReceipt,
+    /// A robot was out of service, which only the operator attests.
+    RobotsSuspended,
     /// A kind of a later release. The warning's severity and message still apply.
     #[serde(other)]
     Other,
@@ -99,6 +103,7 @@ impl WarningKind {
             | Self::OutsideBundle
             | Self::TimedOut
             | Self::PayloadsUndecodable
+            | Self::PayloadsUnavailable
             | Self::AncestryIncomplete
             | Self::NodesUnavailable
             | Self::FindingLimitReached
@@ -115,6 +120,7 @@ impl WarningKind {
             | Self::PathHasOmissions
             | Self::TimeUncertain => Severity::Caution,
             Self::ContextOmitted
+            | Self::RobotsSuspended
             | Self::CoverageNotFinal
             | Self::CoverageOfDeliveredMessages
             | Self::DatedByReceipt => Severity::Note,
@@ -154,6 +160,14 @@ impl Warning {
     /// Returns the warning of every answer for which a shard had no quorum.
     pub fn from_unconfirmed_fork_absence() -> Self {
         Self::new(WarningKind::ForkAbsenceUnconfirmed, "Too few replicas answered to rule out an unknown fork.")
+    }
+
+    /// Returns the warning of a bundle that does not verify because of `cause`.
+    pub fn from_unverifiable_bundle(cause: &str) -> Self {
+        let message = format!(
+            "The bundle does not verify with the cluster's trust root: {cause}. Check `cbb log status`, and export again."
+        );
+        Self::new(WarningKind::BundleUnverifiable, message)
     }
 
     /// Returns the warning of every answer whose selection has no robot.

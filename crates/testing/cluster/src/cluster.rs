@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use cbb_api::status::NodeState;
 use cbb_api::{Client, ClientConfig};
-pub(crate) use cbb_server::bootstrap::CLIENT_CONFIG_FILE_NAME;
-use cbb_server::bootstrap::TRUST_ROOT_FILE_NAME;
+use cbb_server::bootstrap::{CLIENT_CONFIG_FILE_NAME, TRUST_ROOT_FILE_NAME};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use crate::error::{ClusterError, attach_path};
+use crate::options::{ClusterOptions, Lifetime};
 use crate::process::{NodeProcess, POLL_INTERVAL};
 use crate::setup;
 use crate::status::{LocalClusterStatus, LocalNodeStatus, count_missing_segments, fetch_node_status};
@@ -19,46 +19,6 @@ use crate::status::{LocalClusterStatus, LocalNodeStatus, count_missing_segments,
 const MINIMUM_NODE_COUNT: usize = 3;
 const MAXIMUM_NODE_COUNT: usize = 256;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// How long node processes live.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lifetime {
-    /// Until the [`LocalCluster`] is dropped or its process dies.
-    Owned,
-    /// Until they are stopped.
-    Detached,
-}
-
-/// How to create and run a local cluster.
-#[derive(Clone, Debug)]
-pub struct ClusterOptions {
-    /// The `cbb` binary.
-    pub executable: PathBuf,
-    /// The directory of the whole cluster.
-    pub directory: PathBuf,
-    /// The name of a new cluster's fleet.
-    pub fleet_name: String,
-    /// By default three, or as many as the directory already has.
-    pub node_count: Option<usize>,
-    /// Merged into the `node.toml` of each node that is created.
-    pub node_settings: toml::Table,
-    /// By default [`Lifetime::Owned`].
-    pub lifetime: Lifetime,
-}
-
-impl ClusterOptions {
-    /// Returns the default options.
-    pub fn new(executable: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
-        Self {
-            executable: executable.into(),
-            directory: directory.into(),
-            fleet_name: "local".to_owned(),
-            node_count: None,
-            node_settings: toml::Table::new(),
-            lifetime: Lifetime::Owned,
-        }
-    }
-}
 
 /// The node processes of one cluster on this machine.
 pub struct LocalCluster {

@@ -13,13 +13,15 @@
 
 mod cluster;
 mod error;
+mod options;
 mod ports;
 mod process;
 mod setup;
 mod status;
 
-pub use cluster::{ClusterOptions, Lifetime, LocalCluster};
+pub use cluster::LocalCluster;
 pub use error::ClusterError;
+pub use options::{ClusterOptions, Lifetime};
 pub use ports::reserve_addresses;
 pub use process::format_node_name;
 pub use setup::merge_tables;

@@ -13,8 +13,8 @@ use cbb_server::pid_file::find_lock_holder;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::Lifetime;
 use crate::error::{ClusterError, attach_path};
+use crate::options::Lifetime;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) const CONFIG_FILE_NAME: &str = "node.toml";

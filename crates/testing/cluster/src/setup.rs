@@ -6,11 +6,11 @@ use std::path::Path;
 use cbb_api::access::{CreateJoinToken, CreatedTokens, JOIN_TOKENS_PATH};
 use cbb_api::nodes::NodeDescription;
 use cbb_api::{Client, ClientConfig};
-use cbb_server::bootstrap::{self, NewNode};
+use cbb_server::bootstrap::{self, CLIENT_CONFIG_FILE_NAME, NewNode};
 use cbb_server::config::{NodeConfig, REFERENCE_MEMORY_MIB, read_machine_memory_mib};
 
-use crate::cluster::{CLIENT_CONFIG_FILE_NAME, ClusterOptions};
 use crate::error::{ClusterError, attach_path};
+use crate::options::ClusterOptions;
 use crate::ports::reserve_addresses;
 use crate::process::{CONFIG_FILE_NAME, PID_FILE_NAME, format_node_name};
 

@@ -13,7 +13,8 @@ use crate::error::ClusterError;
 use crate::process::NodeProcess;
 
 /// A process that does not answer within this time, such as a paused one, is `down`.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node without a majority waits 2 s for revocations before it answers, so this must be longer.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The output of `cbb cluster status`.
 #[derive(Clone, Debug, Serialize)]

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use cbb_client::Event;
 use cbb_control_state::placement::PlacementSettings;
 use cbb_control_state::{Command, ControlState};
 use cbb_format::NodeId;
+use rand::Rng;
 use tokio::time::Instant;
 
 use crate::faults::World;
@@ -216,10 +218,9 @@ fn shard_that_cannot_be_fenced_delays_no_other_shard() {
     assert!(outcome.violations.is_empty(), "{:?}", outcome.violations);
 }
 
-/// The writes that the node cannot replicate use up its budget. The node then throttles its robots, which stop hedging.
+/// The writes that the node cannot replicate use up its window. A limited credit would keep its robots from hedging.
 #[test]
-#[should_panic(expected = "an acknowledgement is late")]
-fn known_issue_busy_node_that_is_cut_off_from_its_peers_delays_no_acknowledgement() {
+fn busy_node_that_is_cut_off_from_its_peers_delays_no_acknowledgement() {
     for (seed, replica_index) in [(3, 2), (4, 0), (4, 1)] {
         let outcome = run_schedule(seed, Variant::default(), Setup::default(), async move |simulation| {
             for server in &mut simulation.world.servers {
@@ -237,4 +238,37 @@ fn known_issue_busy_node_that_is_cut_off_from_its_peers_delays_no_acknowledgemen
         });
         assert!(outcome.violations.is_empty(), "seed={seed} replica_index={replica_index}: {:?}", outcome.violations);
     }
+}
+
+#[test]
+fn hung_disk_of_the_third_replica_does_not_pace_backlog() {
+    let outcome = run_schedule(0, Variant::default(), Setup::default(), async |simulation| {
+        for server in &mut simulation.world.servers {
+            server.extra_settings = "ingest.backlog_budget_mib = 1";
+            server.crash();
+            server.start();
+        }
+        let mut recording = Recording::new(simulation);
+        recording.run_for(WARM_UP_DURATION).await;
+        recording.extend_grace_period().await;
+        let state = recording.get_state();
+        let shard = state.robots.get_by_name(&format_robot_name(0)).and_then(|robot| state.get_robot_shard(robot.id));
+        let host = shard.expect("the robot is enrolled").replicas[0].0 as usize - 1;
+        let robot = simulation.world.robots[0].running.clone().expect("the robot runs");
+        robot.set_upload_paused(true);
+        let mut payload = vec![0; 100_000];
+        for _ in 0..100 {
+            simulation.random.fill(&mut payload[..]);
+            robot.record(&Event { event_type: "scan", payload: &payload, ..Event::default() }).unwrap();
+            tokio::time::sleep(STEP).await;
+        }
+        HungDisk.set_active(&mut simulation.world, [host, host], true);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let start = Instant::now();
+        robot.set_upload_paused(false);
+        robot.wait_until_saved().await;
+        // A second for each budget's third copy made this 15 s.
+        assert!(start.elapsed() < Duration::from_secs(5), "elapsed={:?}", start.elapsed());
+    });
+    assert_eq!(outcome.violations, [""; 0]);
 }

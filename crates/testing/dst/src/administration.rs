@@ -7,7 +7,7 @@ use cbb_api::Secret;
 use cbb_format::{ChainId, KeyId};
 
 #[derive(Clone, Debug)]
-pub enum ActKind {
+pub enum AdminRequestKind {
     Enrollment {
         robot: usize,
         key: KeyId,
@@ -33,14 +33,14 @@ pub enum ActKind {
 
 /// A request that changes what the cluster accepts, keeps or serves.
 #[derive(Clone, Debug)]
-pub struct Act {
-    pub kind: ActKind,
+pub struct AdminRequest {
+    pub kind: AdminRequestKind,
     pub requested_at: i64,
     /// When the success was reported. An act without it can still take effect at any later time.
     pub confirmed_at: Option<i64>,
 }
 
-impl Act {
+impl AdminRequest {
     pub fn is_confirmed_before(&self, time: i64) -> bool {
         self.confirmed_at.is_some_and(|confirmed_at| confirmed_at < time)
     }
@@ -59,15 +59,18 @@ pub struct Disaster {
     pub is_undetectable: bool,
     /// Every connected robot has certainly seen the acts that were confirmed before this time.
     pub observed_until: i64,
-    /// When the cluster first listed a gap after `started_at`.
+    /// The indexes of the nodes that were rolled back.
+    pub rolled_back_nodes: Vec<usize>,
+    /// When the cluster first listed a gap after `started_at`, which none of `rolled_back_nodes` had revealed.
     pub reported_at: Option<i64>,
     /// When the operator first restored the cluster or asked to accept a gap, and so to continue without the lost acts.
     pub accepted_at: Option<i64>,
 }
 
 impl Disaster {
-    pub fn can_lose(&self, act: &Act) -> bool {
-        act.requested_at <= self.started_at && act.confirmed_at.is_none_or(|time| time >= self.lost_since)
+    pub fn can_lose(&self, admin_request: &AdminRequest) -> bool {
+        admin_request.requested_at <= self.started_at
+            && admin_request.confirmed_at.is_none_or(|time| time >= self.lost_since)
     }
 }
 
@@ -90,7 +93,7 @@ impl AnsweredRequest {
 
 #[derive(Default)]
 pub struct Administration {
-    pub acts: Vec<Act>,
+    pub admin_requests: Vec<AdminRequest>,
     pub disasters: Vec<Disaster>,
     /// When the cluster was healthy again: it had every abandoned disk, and the records of every returning node.
     pub repaired_at: Option<i64>,
@@ -112,10 +115,10 @@ impl Administration {
     }
 
     /// Returns whether a request at `asked_at`, about the time from `since` on, can find a confirmed registry without
-    /// `act`: after a rollback that no node could detect yet (the limit "rollback"), or after the end of a gap that the
+    /// `admin_request`: after a rollback that no node could detect yet (the limit "rollback"), or after the end of a gap that the
     /// operator has accepted (the limit "accepted gap").
-    pub fn can_be_unknown(&self, act: &Act, asked_at: i64, since: i64) -> bool {
-        self.iter_open_disasters(asked_at).filter(|disaster| disaster.can_lose(act)).any(|disaster| {
+    pub fn can_be_unknown(&self, admin_request: &AdminRequest, asked_at: i64, since: i64) -> bool {
+        self.iter_open_disasters(asked_at).filter(|disaster| disaster.can_lose(admin_request)).any(|disaster| {
             disaster.accepted_at.is_some_and(|time| time <= since)
                 || (disaster.is_undetectable && disaster.reported_at.is_none_or(|time| asked_at < time))
         })
@@ -126,32 +129,36 @@ impl Administration {
     }
 
     pub fn is_revoked(&self, robot: usize) -> bool {
-        self.acts.iter().any(|act| self.revokes_robot(act, robot))
+        self.admin_requests.iter().any(|admin_request| self.revokes_robot(admin_request, robot))
     }
 
-    /// Returns whether `act` revokes a key of `robot`. After a rollback, two robots can have been enrolled with one key.
-    pub fn revokes_robot(&self, act: &Act, robot: usize) -> bool {
-        let ActKind::KeyRevocation { robot: revoked_robot, key: revoked_key, .. } = act.kind else { return false };
-        let has_key = |act: &Act| matches!(act.kind, ActKind::Enrollment { key, .. } if key == revoked_key);
+    /// Returns whether `admin_request` revokes a key of `robot`. After a rollback, two robots can have been enrolled with one key.
+    pub fn revokes_robot(&self, admin_request: &AdminRequest, robot: usize) -> bool {
+        let AdminRequestKind::KeyRevocation { robot: revoked_robot, key: revoked_key, .. } = admin_request.kind else {
+            return false;
+        };
+        let has_key = |admin_request: &AdminRequest| matches!(admin_request.kind, AdminRequestKind::Enrollment { key, .. } if key == revoked_key);
         revoked_robot == robot || self.iter_enrollments(robot).any(has_key)
     }
 
-    pub fn iter_enrollments(&self, robot: usize) -> impl Iterator<Item = &Act> + Clone {
-        self.acts.iter().filter(move |act| matches!(act.kind, ActKind::Enrollment { robot: it, .. } if it == robot))
+    pub fn iter_enrollments(&self, robot: usize) -> impl Iterator<Item = &AdminRequest> + Clone {
+        self.admin_requests.iter().filter(move |admin_request| matches!(admin_request.kind, AdminRequestKind::Enrollment { robot: it, .. } if it == robot))
     }
 
-    pub fn iter_passes(&self) -> impl Iterator<Item = &Act> {
-        self.acts.iter().filter(|act| matches!(act.kind, ActKind::RetentionPass))
+    pub fn iter_passes(&self) -> impl Iterator<Item = &AdminRequest> {
+        self.admin_requests.iter().filter(|admin_request| matches!(admin_request.kind, AdminRequestKind::RetentionPass))
     }
 
     /// Returns whether a confirmed hold obliges the cluster to keep an event of the robot `name` at `time`.
     pub fn is_held(&self, name: &str, time: i64) -> bool {
-        self.acts.iter().any(|hold| {
-            let (ActKind::Hold { window, expired_robots }, Some(confirmed_at)) = (&hold.kind, hold.confirmed_at) else {
+        self.admin_requests.iter().any(|hold| {
+            let (AdminRequestKind::Hold { window, expired_robots }, Some(confirmed_at)) =
+                (&hold.kind, hold.confirmed_at)
+            else {
                 return false;
             };
             // The limits "rollback" and "accepted gap": one of the two acts was made in a history that lacked the other.
-            let is_unrelated = |pass: &Act| match pass.requested_at < confirmed_at {
+            let is_unrelated = |pass: &AdminRequest| match pass.requested_at < confirmed_at {
                 true => self.can_be_lost(pass, hold.requested_at),
                 false => self.can_be_unknown(hold, pass.requested_at, pass.requested_at),
             };
@@ -159,8 +166,8 @@ impl Administration {
         })
     }
 
-    /// Returns whether the cluster's history can lack `act` at `time`, with or without a reported gap.
-    pub fn can_be_lost(&self, act: &Act, time: i64) -> bool {
-        self.iter_open_disasters(time).any(|disaster| disaster.can_lose(act))
+    /// Returns whether the cluster's history can lack `admin_request` at `time`, with or without a reported gap.
+    pub fn can_be_lost(&self, admin_request: &AdminRequest, time: i64) -> bool {
+        self.iter_open_disasters(time).any(|disaster| disaster.can_lose(admin_request))
     }
 }

@@ -35,7 +35,8 @@ pub fn check_audit_log(list: &AuditList, truth: &mut Truth) -> Result<(), String
             None if is_unverified(request) => missing_count += 1,
             None => {
                 let periods = list.unverified.iter().filter(|period| request.can_be_served_by(&period.node));
-                let periods = Vec::from_iter(periods.map(|it| format!("{} {}..{}", it.node, it.from, it.to)));
+                let periods =
+                    Vec::from_iter(periods.map(|period| format!("{} {}..{}", period.node, period.from, period.to)));
                 return Err(format!("audit: {request:?} is in no entry, and not in {periods:?}"));
             }
         }

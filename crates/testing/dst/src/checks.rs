@@ -3,11 +3,10 @@
 use cbb_evidence::Reason;
 use cbb_format::{Finding, FindingKind, RobotId};
 
-use crate::investigator::Question;
 use crate::listing::{Listing, MissingSpan};
+use crate::question::Question;
 use crate::site::Location;
-use crate::truth::format_robot_name;
-use crate::truth::{TrueEvent, Truth};
+use crate::truth::{TrueEvent, Truth, format_robot_name};
 
 /// An answer, with what was known when it was asked.
 pub struct AnswerCheck<'a> {
@@ -39,9 +38,14 @@ impl AnswerCheck<'_> {
         }
         let positions = self.check_contents()?;
         self.check_order(&positions)?;
-        self.check_acts(&positions)?;
+        self.check_admin_requests(&positions)?;
         (0..self.robot_count).try_for_each(|robot| self.check_completeness(robot, &positions))?;
         self.check_subjects(&positions)
+    }
+
+    fn can_lack_deferred_payload(&self, index: usize) -> bool {
+        let is_unreadable = self.listing.summary.has_unreadable_payloads;
+        self.truth.can_lack_deferred_payload(index, if is_unreadable { i64::MIN } else { self.asked_at })
     }
 
     /// Every returned event happened, once, with these bytes and at a time within its interval.
@@ -49,7 +53,7 @@ impl AnswerCheck<'_> {
         let mut positions = vec![None; self.truth.events.len()];
         let redacted_robots = &self.question.request.redacted_robots;
         let is_redacted =
-            Vec::from_iter((0..self.robot_count).map(|it| redacted_robots.contains(&format_robot_name(it))));
+            Vec::from_iter((0..self.robot_count).map(|count| redacted_robots.contains(&format_robot_name(count))));
         for (position, event) in self.listing.events.iter().enumerate() {
             let index = self.truth.indexes.get(&event.hash);
             let index = *index.ok_or_else(|| format!("contents: {} was never recorded", event.hash))?;
@@ -58,6 +62,7 @@ impl AnswerCheck<'_> {
                 "is listed twice".to_owned()
             } else if event.payload.as_ref() != Some(&expected.payload).filter(|_| !is_redacted[expected.robot])
                 && !(event.payload.is_none() && self.truth.can_lack_payload(expected))
+                && !(event.payload.is_none() && self.can_lack_deferred_payload(index))
             {
                 let (length, is_held) = (event.payload.as_ref().map(Vec::len), self.truth.is_held(expected));
                 format!("has a payload of length {length:?}; is_held={is_held}")
@@ -187,18 +192,14 @@ impl AnswerCheck<'_> {
         if let Some((_, event)) = visit.filter(|_| summary.elsewhere.contains(&name)) {
             return Err(format!("P4: {} is in the area, and its robot is called elsewhere", describe_event(event)));
         }
-        // A pose in a missing span cannot select its robot, so the last stored one decides.
         let has_stored_visit = owed_events.clone().any(|(_, TrueEvent { location, .. })| {
             let get_pose_event = |location: &Location| location.pose_event.map(|index| &self.truth.events[index]);
             let get_previous = |event: &&TrueEvent| {
                 let mut predecessors = event.predecessors.iter().map(|index| &self.truth.events[*index]);
-                get_pose_event(&predecessors.find(|it| it.robot == robot)?.location)
+                get_pose_event(&predecessors.find(|predecessor| predecessor.robot == robot)?.location)
             };
-            let stored = std::iter::successors(get_pose_event(location), get_previous).find(|it| !is_named(it));
-            // A later zone replaces a pose.
-            let stored = stored.filter(|it| it.location.zone == location.zone);
-            Location { point: location.point.and(stored.and_then(|it| it.location.point)), ..*location }
-                .is_in_area(selection)
+            let poses = std::iter::successors(get_pose_event(location), get_previous);
+            location.is_stored_in_area(poses.map(|event| (event.location, is_named(event))), selection)
         });
         if has_area && !has_stored_visit && !summary.selected.contains(&name) {
             return Ok(());
@@ -247,9 +248,8 @@ pub fn check_finding(
         FindingKind::Fork | FindingKind::Gap => robot.is_some_and(is_restored),
         FindingKind::ChainRestart => robot.is_some_and(|robot| truth.has_abandoned_history(robot)),
         FindingKind::Mismatch => !finding.blames_robot && other_robot.is_some_and(is_restored),
-        FindingKind::AfterRevocation => {
-            robot.is_some_and(|it| administration.is_revoked(it) || administration.replaced_robots.contains(&it))
-        }
+        FindingKind::AfterRevocation => robot
+            .is_some_and(|robot| administration.is_revoked(robot) || administration.replaced_robots.contains(&robot)),
         FindingKind::UnknownKey | FindingKind::RecorderLoss | FindingKind::WitnessRefusal => {
             !finding.blames_robot && !administration.disasters.is_empty()
         }

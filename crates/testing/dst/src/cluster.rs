@@ -48,7 +48,11 @@ pub struct Server {
     pub is_removal_requested: bool,
     /// Lines of TOML that the next process reads before `node.toml`.
     pub extra_settings: &'static str,
+    /// Changes the configuration of each further process.
+    pub configure: Option<Box<ConfigHook>>,
 }
+
+pub type ConfigHook = dyn Fn(&Machine, &mut NodeConfig);
 
 /// A copy of everything that a node's machine stores.
 #[derive(Clone)]
@@ -90,6 +94,7 @@ impl Server {
         });
         let link = self.machine.fabric.create_link(self.machine.host, WITNESS_HOST);
         config.injected_attestation_client = self.services.witness.as_ref().map(|witness| witness.create_client(link));
+        self.configure.iter().for_each(|configure| configure(&self.machine, &mut config));
         (platform, config)
     }
 
@@ -153,7 +158,7 @@ impl Server {
     pub fn replace_data_directory(&mut self, source: &MemoryFileSystem) {
         let (disk, data_directory) = (MemoryFileSystem::default(), parse_node_config().data_directory);
         for (source, is_data) in [(source, true), (&self.machine.disk, false)] {
-            for (path, _) in source.list_files().iter().filter(|it| it.0.starts_with(&data_directory) == is_data) {
+            for (path, _) in source.list_files().iter().filter(|file| file.0.starts_with(&data_directory) == is_data) {
                 disk.create_directories(path.parent().unwrap_or(path))
                     .and_then(|()| disk.replace_file(path, &source.read_file(path)?))
                     .expect("the disks have no fault");
@@ -172,7 +177,8 @@ impl Server {
 
     /// Restarts the node if it has stopped with a diverged history, as its process does. Returns whether it has.
     pub fn restart_if_diverged(&mut self) -> bool {
-        let has_diverged = self.process.as_ref().is_some_and(|it| it.task.is_finished() && it.node.get().is_some());
+        let has_diverged =
+            self.process.as_ref().is_some_and(|process| process.task.is_finished() && process.node.get().is_some());
         if has_diverged {
             self.restart_if_failed();
         }
@@ -237,6 +243,7 @@ pub async fn start_servers(
             is_switched_off: false,
             is_removal_requested: false,
             extra_settings: "",
+            configure: None,
         });
     }
     servers.iter_mut().for_each(Server::start);

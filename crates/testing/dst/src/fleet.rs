@@ -2,8 +2,10 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use cbb_api::nodes::NodeContact;
 use cbb_client::{Enrollment, Event, Lane, Observer, OfflineRobot, Robot, RobotDirectory, RobotOptions};
 use cbb_control_state::{Command, ControlState, DEFAULT_ROBOT_LOAD};
@@ -25,9 +27,16 @@ pub const EVENT_TYPES: [&str; 3] = ["scan", "plan", "brake"];
 struct AcknowledgementObserver {
     truth: SharedTruth,
     true_clock: TokioClock,
+    should_drop_segments: AtomicBool,
 }
 
 impl Observer for AcknowledgementObserver {
+    fn intercept_segment(&self, segment: Bytes, _lane: Lane, send: &mut dyn FnMut(Bytes)) {
+        if !self.should_drop_segments.load(Ordering::Relaxed) {
+            send(segment);
+        }
+    }
+
     fn on_saved(&self, chain: ChainId, range: &ChainRange, _lane: Lane) {
         self.truth.lock().acknowledge(chain, range, self.true_clock.get_wall_time());
     }
@@ -69,7 +78,7 @@ impl SimulatedRobot {
             zone_index: index % ZONES.len(),
             location: Location::default(),
             last_event: None,
-            observer: Arc::new(AcknowledgementObserver { truth, true_clock }),
+            observer: Arc::new(AcknowledgementObserver { truth, true_clock, should_drop_segments: false.into() }),
         }
     }
 
@@ -116,6 +125,12 @@ impl SimulatedRobot {
         }
     }
 
+    /// Makes the robot's segments vanish while its other messages arrive, as on a path that drops large packets.
+    #[cfg(test)]
+    pub fn set_segment_loss(&self, should_drop: bool) {
+        self.observer.should_drop_segments.store(should_drop, Ordering::Relaxed);
+    }
+
     pub fn read_key(&self) -> Vec<u8> {
         self.machine.disk.read_file(Path::new(KEY_PATH)).expect("the robot has a directory")
     }
@@ -139,7 +154,10 @@ impl SimulatedRobot {
         if self.stopping.is_some() {
             self.crash();
         }
-        match OfflineRobot::open(self.machine.start_process(), Path::new(DIRECTORY)) {
+        let deferral = self.observer.truth.lock().deferral.options.clone();
+        match OfflineRobot::open_with_deferral(self.machine.start_process(), Path::new(DIRECTORY), |_, it| {
+            *it = deferral
+        }) {
             Ok(offline) => {
                 let robot = self.running.insert(offline.start(self.observer.clone()));
                 // The boot entry replaces the first entry that was lost. Only the list of sources follows it.
@@ -154,6 +172,7 @@ impl SimulatedRobot {
 
     pub fn crash(&mut self) {
         self.machine.cut_power();
+        self.observer.truth.lock().deferral.crash_times.insert(self.index, self.observer.true_clock.get_wall_time());
         self.running.take().or(self.stopping.take()).inspect(Robot::abort);
         (self.last_event, self.location) = (None, Location::default());
     }

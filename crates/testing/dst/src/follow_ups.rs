@@ -1,4 +1,4 @@
-//! Searches, counts and explanations, checked against the truth of the run and against the query's answer.
+//! Searches, counts, scans and explanations, checked against the truth of the run and against the query's answer.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,9 @@ use cbb_api::query::{
     AncestorsResponse, EXPLAIN_PATH, ExplainRequest, RelationResponse, SEARCH_PATH, SearchRequest, SearchResponse,
     SelectionRequest,
 };
-use cbb_api::{ApiError, ErrorCode};
+use cbb_api::scan::{SCAN_PATH, ScanRequest};
+use cbb_api::{ApiError, ErrorCode, Request};
+use cbb_convert::{ScanEncoder, ScanFormat, ScanReader};
 use cbb_evidence::Reason;
 use cbb_format::Hash;
 use cbb_platform::Clock;
@@ -14,12 +16,11 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::checks::{AnswerCheck, accepts_name, describe_event};
-use crate::investigator::{Defect, Investigator, Question, Reply, Route, is_caused_by_faults};
+use crate::investigator::{Defect, Investigator, Reply, is_caused_by_faults};
 use crate::listing::{Listing, list_unanchored_robots};
+use crate::question::{Question, Route};
 use crate::site::{OTHER_SITE, SITE};
-use crate::truth::START_TIME;
-use crate::truth::format_robot_name;
-use crate::truth::{TrueEvent, Truth};
+use crate::truth::{START_TIME, TrueEvent, Truth, format_robot_name};
 
 const SEARCH_LIMIT: usize = 10_000;
 const SHORT_LIMITS: [usize; 2] = [2, 25];
@@ -106,9 +107,17 @@ impl Investigator {
         self.record_result(result, &question, asked_at)
     }
 
-    /// Notes the robots that have a boot without an anchor up to `end_time`, after retention has deleted anchors.
-    /// Receipts date those, and a bundle states later ones than a replica (`journal/receipts-differed-by-route.md`).
-    pub async fn note_route_dependent_robots(&self, end_time: i64) -> Result<(), String> {
+    /// Records the robots that have a boot without an anchor up to `end_time`, after retention has deleted anchors.
+    /// Receipts date those, and a bundle states later ones than a replica (`journal/bugs/time-and-order/receipts-differed-by-route.md`).
+    pub async fn record_route_dependent_robots(&self, end_time: i64) -> Result<(), String> {
+        let robots = self.fetch_unanchored_robots(end_time).await?;
+        let mut truth = self.truth.lock();
+        truth.count("route-dependent robots", robots.len());
+        truth.route_dependent_robots = robots;
+        Ok(())
+    }
+
+    async fn fetch_unanchored_robots(&self, end_time: i64) -> Result<BTreeSet<String>, String> {
         let mut question = Question::new(Route::QueryFromNode, START_TIME..=end_time);
         question.request.selection.include_system = true;
         let mut robots = BTreeSet::new();
@@ -118,10 +127,7 @@ impl Investigator {
                 robots.extend(list_unanchored_robots(&body).map_err(|error| error.to_string())?);
             }
         }
-        let mut truth = self.truth.lock();
-        truth.count("route-dependent robots", robots.len());
-        truth.route_dependent_robots = robots;
-        Ok(())
+        Ok(robots)
     }
 
     fn record_result(&self, result: Result<(), Failure>, question: &Question, asked_at: i64) -> Result<(), String> {
@@ -153,9 +159,15 @@ impl Investigator {
                 .find_violation()
                 .map_err(Failure::Violation)?;
             if let Some((source, first)) = expected
-                && let Some(difference) = first.find_unexplained_difference(&listing, &exempt_robots)
+                && first.find_unexplained_difference(&listing, &exempt_robots).is_some()
             {
-                return Err(Failure::Violation(format!("routes: {source} and {route:?} {difference}")));
+                // The known issue K25: a receipt ends the `unclean_restart` span before a boot without an anchor.
+                let robots = self.fetch_unanchored_robots(asked_at).await.map_err(Failure::Violation)?;
+                let [first, listing] = [&*first, &listing].map(|listing| listing.mask_restart_ends(&robots));
+                if let Some(difference) = first.find_unexplained_difference(&listing, &exempt_robots) {
+                    return Err(Failure::Violation(format!("routes: {source} and {route:?} {difference}")));
+                }
+                self.truth.lock().count("restart spans that end by route", 1);
             }
             expected.get_or_insert((format!("{stage:?} {route:?}"), listing));
         }
@@ -190,12 +202,17 @@ impl Investigator {
         })?;
         self.truth.lock().count("comparisons of routes", 1);
         if !search.truncated {
+            self.check_scan(question, &search).await?;
             self.check_limited_searches(question, &search).await?;
         }
         // A query selects by robot where a search selects by event, and also lists events about its robots.
         if zones.is_empty() && near.is_none() && robots.is_empty() {
             let results = BTreeSet::from_iter(
-                listing.events.iter().filter(|it| !it.is_context && is_compared(&it.robot)).map(|it| it.hash),
+                listing
+                    .events
+                    .iter()
+                    .filter(|event| !event.is_context && is_compared(&event.robot))
+                    .map(|event| event.hash),
             );
             let counts = (count.total_count, results.len() as u64);
             require(counts.0 == Some(counts.1), || format!("routes: the count and the query have {counts:?} events"))?;
@@ -205,14 +222,46 @@ impl Investigator {
             let spans = listing.summary.incomplete.iter().filter(|span| is_compared(&span.robot));
             let named = BTreeSet::from_iter(spans.clone().map(|span| &span.robot));
             // An expired payload hides no match of a search by headers. `check_search` finds an unnamed expired header.
-            let required = BTreeSet::from_iter(spans.filter(|it| it.reason != Reason::Expired).map(|it| &it.robot));
+            let required =
+                BTreeSet::from_iter(spans.filter(|span| span.reason != Reason::Expired).map(|span| &span.robot));
             for response in [&search, &count] {
-                let unsearched = BTreeSet::from_iter(response.possibly_incomplete.iter().map(|it| &it.robot));
+                let unsearched = BTreeSet::from_iter(response.possibly_incomplete.iter().map(|span| &span.robot));
                 require(unsearched.is_subset(&named) && unsearched.is_superset(&required), || {
                     format!("routes: a search names {unsearched:?}, the query {named:?}")
                 })?;
             }
         }
+        Ok(())
+    }
+
+    /// A scan has each event of `search` once, and names the same robots.
+    async fn check_scan(&self, question: &Question, search: &SearchResponse) -> Result<(), Failure> {
+        let request =
+            ScanRequest { selection: question.request.selection.clone(), payload: Some(false), ..Default::default() };
+        let client = self.client.with_single_endpoint(question.nonce);
+        let mut body = Some(client.fetch_bytes(&Request::post(SCAN_PATH, &request)).await?);
+        let read_rows = move || -> Result<_, Box<dyn std::error::Error>> {
+            let mut reader = ScanReader::new(Box::new(move || Ok(body.take())), &[])?;
+            let batches = std::iter::from_fn(|| reader.read_batch().transpose()).collect::<Result<Vec<_>, _>>()?;
+            let (encoder, mut writer) = ScanEncoder::start_file(ScanFormat::Jsonl, reader.get_schema())?;
+            let lines = writer.append_part(encoder.encode_part(&batches)?)?;
+            let rows = serde_json::Deserializer::from_slice(&lines)
+                .into_iter()
+                .collect::<Result<Vec<serde_json::Value>, _>>()?;
+            Ok((rows, serde_json::from_str::<serde_json::Value>(reader.get_coverage().unwrap_or_default())?))
+        };
+        let (rows, coverage) = read_rows().map_err(|error| Failure::Violation(format!("scan: {error}")))?;
+        let mut hashes = Vec::from_iter(rows.iter().filter_map(|row| row["hash"].as_str()?.parse::<Hash>().ok()));
+        hashes.sort_unstable();
+        require(hashes.iter().eq(&parse_hashes(search)), || {
+            format!("routes: the scan has {} events, and the search {}", rows.len(), search.events.len())
+        })?;
+        let named_robots =
+            coverage["possibly_incomplete"].as_array().into_iter().flatten().map(|row| row["robot"].as_str());
+        require(named_robots.eq(search.possibly_incomplete.iter().map(|row| Some(&*row.robot))), || {
+            format!("routes: the scan has the coverage {coverage}, and the search {:?}", search.possibly_incomplete)
+        })?;
+        self.truth.lock().count("scans", 1);
         Ok(())
     }
 
@@ -237,7 +286,7 @@ impl Investigator {
                 format!("search: limit={limit} newest_first={newest_first} lists no prefix: {difference:?}")
             })?;
             let list_robots = |response: &SearchResponse| {
-                Vec::from_iter(response.possibly_incomplete.iter().map(|it| it.robot.clone()))
+                Vec::from_iter(response.possibly_incomplete.iter().map(|span| span.robot.clone()))
             };
             require(list_robots(&limited) == list_robots(unlimited), || {
                 let names = [&limited, unlimited].map(|response| &response.possibly_incomplete);
@@ -284,9 +333,13 @@ impl Investigator {
             is_unqualified
                 && !response.timed_out
                 && truth.is_site_event(event)
-                && response.possibly_incomplete.iter().all(|it| it.robot != name)
+                && response.possibly_incomplete.iter().all(|span| span.robot != name)
                 && (is_saved_before(event, asked_at) || !truth.restored_robots.contains(&event.robot))
-                && (!has_area || event.location.zone.is_some_and(|zone| selection.zones.iter().any(|it| it == zone)))
+                && (!has_area
+                    || event
+                        .location
+                        .zone
+                        .is_some_and(|zone| selection.zones.iter().any(|other_zone| other_zone == zone)))
         }));
         if let Some((count, uncertain_count)) = response.total_count.zip(response.uncertain_count) {
             let (minimum, maximum) = (owed_events.len() as u64, candidates.count() as u64 + uncertain_count);

@@ -48,6 +48,15 @@ pub fn check_nodes(world: &World) -> Result<Vec<Arc<Node>>, String> {
     Ok(nodes)
 }
 
+/// Fails unless each member confirms its control state. A node that still waits for a hung write does not.
+pub async fn check_versions(world: &World) -> Result<(), String> {
+    for node in check_nodes(world)? {
+        let version = node.control.confirm_version().await;
+        version.map_err(|error| format!("node {} does not confirm its version: {error}", node.id))?;
+    }
+    Ok(())
+}
+
 /// Logs what each member holds of each robot, for a replay with `RUST_LOG=cbb_dst=debug`.
 fn log_streams(nodes: &[Arc<Node>]) {
     for node in nodes.iter().filter(|_| tracing::enabled!(tracing::Level::DEBUG)) {
@@ -72,7 +81,8 @@ fn check_fork_findings(node: &Node, truth: &Truth) -> Result<(), String> {
     let state = node.control.get_state();
     let events = truth.events.iter().filter(|event| truth.can_show_fork(event));
     for robot in Truth::list_forked_robots(events) {
-        let mut forks = state.findings.iter().map(|record| &record.finding).filter(|it| it.kind == FindingKind::Fork);
+        let mut forks =
+            state.findings.iter().map(|record| &record.finding).filter(|finding| finding.kind == FindingKind::Fork);
         if !forks.any(|finding| finding.robot.and_then(|id| find_robot(&state, id)) == Some(robot)) {
             return Err(format!("P2: the fork of {} has no finding", format_robot_name(robot)));
         }
@@ -109,7 +119,8 @@ pub fn list_false_findings(world: &World, truth: &Truth) -> Vec<String> {
         let state = node.control.get_state();
         let recorded = state.findings.iter().map(|record| record.finding.clone());
         let findings = recorded.chain(node.control.list_pending_findings(None));
-        violations.extend(findings.filter_map(|it| check_finding(&it, truth, |id| find_robot(&state, id)).err()));
+        violations
+            .extend(findings.filter_map(|finding| check_finding(&finding, truth, |id| find_robot(&state, id)).err()));
     }
     violations
 }

@@ -1,46 +1,23 @@
 //! Asks questions with the production client, and checks their answers.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_api::access::CALLER_PATH;
-use cbb_api::query::{Circle, EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
+use cbb_api::query::{EXPORT_PATH, QUERY_PATH, QueryFormat, QueryRequest};
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request, Secret};
 use cbb_evidence::{DecodeOptions, Reason, Serial, TrustRoot, VerifyError, verify_bundle};
 use cbb_platform::{Clock, Network, TokioClock};
 use cbb_retrieval::QueryReply;
 use parking_lot::Mutex;
-use rand::Rng;
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 
 use crate::administration::AnsweredRequest;
 use crate::checks::AnswerCheck;
 use crate::cluster::format_node_name;
-use crate::fleet::EVENT_TYPES;
 use crate::http::create_client;
 use crate::listing::{Listing, ReadError};
-use crate::site::{SITE, ZONES, draw_point};
-use crate::truth::format_robot_name;
-use crate::truth::{SharedTruth, Truth};
-
-/// How an answer reaches the investigator.
-#[derive(Clone, Copy, Debug)]
-pub enum Route {
-    /// As `cbb export` does.
-    ExportInParts,
-    /// `POST /v1/export`.
-    ExportFromNode,
-    /// As `cbb query` does.
-    QueryInParts,
-    /// `POST /v1/query`.
-    QueryFromNode,
-}
-
-impl Route {
-    pub const ALL: [Self; 4] = [Self::QueryFromNode, Self::QueryInParts, Self::ExportFromNode, Self::ExportInParts];
-}
+use crate::question::{Question, Route};
+use crate::truth::{SharedTruth, Truth, format_robot_name};
 
 /// A defect of the read path, which a test injects into the answers.
 #[derive(Clone, Copy, Debug)]
@@ -103,44 +80,6 @@ impl Defect {
                 _ => {}
             }
         }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct Question {
-    pub route: Route,
-    pub window: RangeInclusive<i64>,
-    pub request: ExportRequest,
-    /// Chooses the first node, and the byte of a bundle to change.
-    pub nonce: usize,
-}
-
-impl Question {
-    pub fn new(route: Route, window: RangeInclusive<i64>) -> Self {
-        let request = ExportRequest::new(SelectionRequest::new(SITE, *window.start(), *window.end()));
-        Self { route, window, request, nonce: 0 }
-    }
-
-    pub fn draw(window: RangeInclusive<i64>, random: &mut StdRng) -> Self {
-        use Route::*;
-        let route =
-            [ExportInParts, ExportInParts, ExportFromNode, QueryInParts, QueryFromNode][random.random_range(0..5)];
-        let mut question = Self { nonce: random.random::<u32>() as usize, ..Self::new(route, window) };
-        let selection = &mut question.request.selection;
-        match random.random_range(0..8) {
-            0 | 1 => selection.zones.extend(ZONES.choose(random).map(|zone| zone.to_string())),
-            2 => {
-                let [x, y] = draw_point(random.random_range(0..ZONES.len()), random);
-                selection.near = Some(Circle { x, y, radius: random.random_range(0.5..8.0) });
-            }
-            3 | 4 => selection.types.extend(EVENT_TYPES.choose(random).map(|name| name.to_string())),
-            5 => selection.robots = [0, 2].map(format_robot_name).into(),
-            _ => {}
-        }
-        if matches!(route, ExportInParts | ExportFromNode) && random.random_bool(0.2) {
-            question.request.redacted_robots.push(format_robot_name(random.random_range(0..3)));
-        }
-        question
     }
 }
 
@@ -308,7 +247,10 @@ impl Investigator {
             truth.count("events checked", listing.events.len());
             truth.count("answers of over 20,000 events", usize::from(listing.events.len() > 20_000));
             truth.count("elsewhere verdicts", listing.summary.elsewhere.len());
-            truth.count("fork spans", listing.summary.incomplete.iter().filter(|it| it.reason == Reason::Fork).count());
+            truth.count(
+                "fork spans",
+                listing.summary.incomplete.iter().filter(|span| span.reason == Reason::Fork).count(),
+            );
             let check = AnswerCheck {
                 truth: &truth,
                 question: &question,
@@ -317,10 +259,13 @@ impl Investigator {
                 robot_count: self.robot_count,
             };
             let result = check.find_violation().map(|()| check.check_finality());
+            let deferral_time = if listing.summary.has_unreadable_payloads { i64::MIN } else { asked_at };
             if listing.summary.registry_confirmed && question.request.redacted_robots.is_empty() {
                 for event in listing.events.iter().filter(|event| event.payload.is_none()) {
                     let Some(&index) = truth.indexes.get(&event.hash) else { continue };
-                    truth.administration.expired_events.entry(index).or_insert(answered_at);
+                    if !truth.can_lack_deferred_payload(index, deferral_time) {
+                        truth.administration.expired_events.entry(index).or_insert(answered_at);
+                    }
                 }
             }
             result

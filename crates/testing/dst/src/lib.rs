@@ -5,7 +5,7 @@
 
 #[cfg(test)]
 mod acknowledgement_delays;
-mod act_checks;
+mod admin_request_checks;
 mod administration;
 mod audit;
 #[cfg(tokio_unstable)]
@@ -26,7 +26,10 @@ mod machine;
 mod network;
 mod objects;
 mod operator;
+#[cfg(test)]
+mod overload;
 mod panics;
+mod question;
 mod recovery;
 mod run;
 mod simulation;

@@ -48,6 +48,13 @@ pub struct Summary {
     pub incomplete: Vec<MissingSpan>,
     pub fork_absence_confirmed: bool,
     pub registry_confirmed: bool,
+    #[serde(rename = "warnings", deserialize_with = "has_payload_warning")]
+    pub has_unreadable_payloads: bool,
+}
+
+fn has_payload_warning<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    let warnings = Vec::<serde_json::Value>::deserialize(deserializer)?;
+    Ok(warnings.iter().any(|warning| warning["kind"] == "payloads_unavailable"))
 }
 
 /// Returns `NAME` for the namesake `NAME~CHAINPREFIX` that an import has registered, and any other name unchanged.
@@ -67,8 +74,8 @@ impl Summary {
         }
         for name in merged {
             let is_incomplete = incomplete.iter().any(|span| span.robot == name);
-            covered.retain(|it| *it != name || !is_incomplete);
-            elsewhere.retain(|it| *it != name || !(is_incomplete || selected.contains(it)));
+            covered.retain(|robot| *robot != name || !is_incomplete);
+            elsewhere.retain(|robot| *robot != name || !(is_incomplete || selected.contains(robot)));
         }
     }
 }
@@ -110,7 +117,7 @@ fn parse_json_lines(body: &[u8]) -> Result<(Summary, Vec<EventLine>), ReadError>
 /// Returns the robots that have an `unanchored` entry in a `jsonl` response. Boot 0 only creates a chain, and does not count.
 pub fn list_unanchored_robots(body: &[u8]) -> Result<BTreeSet<String>, ReadError> {
     let lines = parse_json_lines(body)?.1.into_iter();
-    Ok(lines.filter(|it| it.time_basis == "unanchored" && it.row.boot > 0).map(|it| it.row.robot).collect())
+    Ok(lines.filter(|line| line.time_basis == "unanchored" && line.row.boot > 0).map(|line| line.row.robot).collect())
 }
 
 impl Listing {
@@ -119,7 +126,9 @@ impl Listing {
     pub fn find_unexplained_difference(&self, other: &Self, exempt_robots: &BTreeSet<String>) -> Option<String> {
         let is_exempt = |event: &ListedEvent| exempt_robots.contains(&event.robot);
         let [own_events, other_events] = [self, other].map(|listing| {
-            BTreeSet::from_iter(listing.events.iter().filter(|it| is_exempt(it)).map(|it| (it.hash, it.is_context)))
+            BTreeSet::from_iter(
+                listing.events.iter().filter(|event| is_exempt(event)).map(|event| (event.hash, event.is_context)),
+            )
         });
         let mut listings = [self.clone(), other.clone()];
         for (listing, opposite) in listings.iter_mut().zip([other, self]) {
@@ -128,15 +137,23 @@ impl Listing {
                 names.retain(|name| !exempt_robots.contains(name));
             }
             incomplete.retain(|span| !exempt_robots.contains(&span.robot));
-            listing.events.iter_mut().filter(|it| is_exempt(it)).for_each(|event| event.latest = i64::MAX);
+            listing.events.iter_mut().filter(|event| is_exempt(event)).for_each(|event| event.latest = i64::MAX);
             if own_events != other_events {
                 // An event that only one answer lists brings its causes with it, and they delay their effects in the order.
                 let hashes = BTreeSet::from_iter(opposite.events.iter().map(|event| event.hash));
-                listing.events.retain(|it| !is_exempt(it) && (!it.is_context || hashes.contains(&it.hash)));
+                listing.events.retain(|event| !is_exempt(event) && (!event.is_context || hashes.contains(&event.hash)));
                 listing.events.sort_by_key(|event| event.hash);
             }
         }
         listings[0].find_difference(&listings[1])
+    }
+
+    /// Returns this listing without the ends of the `unclean_restart` spans of `robots`.
+    pub fn mask_restart_ends(&self, robots: &BTreeSet<String>) -> Self {
+        let mut listing = self.clone();
+        let spans = listing.summary.incomplete.iter_mut().filter(|span| span.reason == Reason::UncleanRestart);
+        spans.filter(|span| robots.contains(&span.robot)).for_each(|span| span.to = i64::MAX);
+        listing
     }
 
     /// Describes the first difference in the coverage, or in the events, their order and their intervals.
@@ -154,15 +171,17 @@ impl Listing {
         let index = (0..counts[0].max(counts[1])).find(|index| {
             // Only a bundle has the `time_basis` of an excerpt.
             let [own, other] = [self, other].map(|listing| {
-                listing.events.get(*index).map(|it| (it.hash, it.is_context, it.earliest, it.latest, &it.payload))
+                listing
+                    .events
+                    .get(*index)
+                    .map(|event| (event.hash, event.is_context, event.earliest, event.latest, &event.payload))
             });
             own != other
         })?;
         let events = [self, other].map(|listing| {
-            listing
-                .events
-                .get(index)
-                .map(|it| (&it.robot, it.sequence, it.is_context, it.earliest, it.latest, &it.time_basis))
+            listing.events.get(index).map(|event| {
+                (&event.robot, event.sequence, event.is_context, event.earliest, event.latest, &event.time_basis)
+            })
         });
         Some(format!("have {counts:?} events, and {events:?} at index={index}"))
     }

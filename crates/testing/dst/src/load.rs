@@ -13,8 +13,9 @@ use tokio::time::Instant;
 
 use crate::cluster::Server;
 use crate::faults::{Fault, FaultInjector, World};
-use crate::investigator::{Investigator, Question};
+use crate::investigator::Investigator;
 use crate::operator::Operator;
+use crate::question::Question;
 use crate::truth::START_TIME;
 
 pub const STEP: Duration = Duration::from_millis(10);
@@ -66,7 +67,8 @@ impl Load {
         let (questions, robot_count) = (&mut self.questions, world.robots.len());
         let now = investigator.true_clock.get_wall_time();
         self.injector.end_faults(world, false);
-        let restart_count = world.servers.iter_mut().map(Server::restart_if_diverged).filter(|it| *it).count();
+        let restart_count =
+            world.servers.iter_mut().map(Server::restart_if_diverged).filter(|has_restarted| *has_restarted).count();
         investigator.truth.lock().count("restarts of diverged nodes", restart_count);
         std::iter::from_fn(|| questions.try_join_next()).for_each(|result| drop(result.expect("no check panics")));
         // Few faults would otherwise start within the tens of milliseconds that most answers take.
@@ -113,3 +115,10 @@ impl Load {
         world.fabric.heal();
     }
 }
+
+#[cfg(test)]
+mod round_trip_tests;
+#[cfg(test)]
+mod slow_node_tests;
+#[cfg(test)]
+mod status_tests;

@@ -34,16 +34,19 @@ impl Clock for MachineClock {
 pub struct MachineExecutor {
     random: Mutex<StdRng>,
     pub max_disk_delay_ms: AtomicU64,
+    pub max_job_delay_ms: AtomicU64,
     pub is_paused: watch::Sender<bool>,
 }
 
 /// The longest delay of a disk job on a healthy disk.
 pub const NORMAL_DISK_DELAY_MS: u64 = 4;
+/// The longest delay of any other job on a healthy processor.
+pub const NORMAL_JOB_DELAY_MS: u64 = 1;
 
 impl Executor for MachineExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
-        let maximum = if class == WorkClass::Disk { self.max_disk_delay_ms.load(Ordering::Relaxed) } else { 1 };
-        let delay = Duration::from_millis(self.random.lock().random_range(0..=maximum));
+        let maximum = if class == WorkClass::Disk { &self.max_disk_delay_ms } else { &self.max_job_delay_ms };
+        let delay = Duration::from_millis(self.random.lock().random_range(0..=maximum.load(Ordering::Relaxed)));
         let mut is_paused = self.is_paused.subscribe();
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
@@ -72,6 +75,7 @@ impl Machine {
         let executor = MachineExecutor {
             random: Mutex::new(StdRng::from_rng(random)),
             max_disk_delay_ms: NORMAL_DISK_DELAY_MS.into(),
+            max_job_delay_ms: NORMAL_JOB_DELAY_MS.into(),
             is_paused: watch::Sender::new(false),
         };
         Self {

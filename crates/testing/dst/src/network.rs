@@ -17,8 +17,15 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
-/// The share of packets that need a retransmission.
-const RETRANSMISSION_PROBABILITY: f64 = 0.005;
+/// The retransmissions between healthy hosts.
+const RETRANSMISSION_DELAY: PacketDelay = PacketDelay { probability: 0.005, max_ms: 250 };
+
+/// The share of packets that are late, and their longest delay.
+#[derive(Clone, Copy)]
+pub struct PacketDelay {
+    pub probability: f64,
+    pub max_ms: u64,
+}
 
 /// A machine's number. Its address is `host-NUMBER:PORT`.
 pub type HostId = usize;
@@ -100,6 +107,10 @@ pub struct Fabric {
     /// By address.
     listeners: Mutex<BTreeMap<String, (Process, Backlog)>>,
     random: Mutex<StdRng>,
+    /// Replaces [`RETRANSMISSION_DELAY`] for the packets from and to each host.
+    packet_delays: Mutex<BTreeMap<HostId, PacketDelay>>,
+    /// Delays every byte between two hosts below the given number by the given time, on the connections that open later.
+    fixed_delay: Mutex<Option<(HostId, Duration)>>,
     /// The number of connections that a firewall has refused.
     pub rejection_count: AtomicUsize,
 }
@@ -110,6 +121,8 @@ impl Fabric {
             topology: watch::Sender::default(),
             listeners: Mutex::default(),
             random: Mutex::new(random),
+            packet_delays: Mutex::default(),
+            fixed_delay: Mutex::default(),
             rejection_count: 0.into(),
         })
     }
@@ -143,6 +156,16 @@ impl Fabric {
         self.change_topology([host], |topology| update_set(&mut topology.silent, host, is_silent));
     }
 
+    #[cfg(test)]
+    pub fn set_packet_delay(&self, host: HostId, delay: Option<PacketDelay>) {
+        self.packet_delays.lock().insert(host, delay.unwrap_or(RETRANSMISSION_DELAY));
+    }
+
+    /// Adds `delay` to each direction of the later connections among the first `host_count` hosts.
+    pub fn set_fixed_delay(&self, host_count: HostId, delay: Duration) {
+        *self.fixed_delay.lock() = Some((host_count, delay));
+    }
+
     pub fn set_rejected(&self, mut hosts: [HostId; 2], is_rejected: bool) {
         hosts.sort_unstable();
         self.change_topology(hosts, |topology| update_set(&mut topology.rejected, hosts, is_rejected));
@@ -156,7 +179,7 @@ impl Fabric {
 
     pub fn heal(&self) {
         let hosts = Vec::from_iter(self.topology.borrow().incarnations.keys().copied());
-        self.change_topology(hosts, |it| (it.blocked, it.silent, it.rejected) = Default::default());
+        self.change_topology(hosts, |link| (link.blocked, link.silent, link.rejected) = Default::default());
     }
 
     /// Returns whether packets have passed both ways between the same two processes ever since `start`.
@@ -185,8 +208,11 @@ impl Fabric {
     /// Waits as long as a packet from `source` takes to reach `destination`.
     async fn transmit(&self, source: HostId, destination: HostId) {
         let delay_ms = {
-            let mut random = self.random.lock();
-            let maximum = if random.random_bool(RETRANSMISSION_PROBABILITY) { 250 } else { 3 };
+            let (mut random, delays) = (self.random.lock(), self.packet_delays.lock());
+            let delays = [source, destination].into_iter().filter_map(|host| delays.get(&host));
+            let delay = delays.max_by(|left, right| left.probability.total_cmp(&right.probability));
+            let PacketDelay { probability, max_ms } = *delay.unwrap_or(&RETRANSMISSION_DELAY);
+            let maximum = if random.random_bool(probability) { max_ms } else { 3 };
             random.random_range(0..maximum)
         };
         tokio::time::sleep(Duration::from_millis(delay_ms)).await;
@@ -229,6 +255,29 @@ impl Fabric {
         }
         let _ = output.shutdown().await;
     }
+}
+
+/// Returns a stream whose bytes reach `wire` after `delay`, and the reverse. Unlike a packet's delay, that limits no rate.
+fn insert_delay(wire: DuplexStream, delay: Duration) -> DuplexStream {
+    let (outer, inner) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
+    let [(from_wire, to_wire), (from_outer, to_outer)] = [wire, inner].map(tokio::io::split);
+    for (mut input, mut output) in [(from_wire, to_outer), (from_outer, to_wire)] {
+        let (sender, mut chunks) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut buffer = vec![0; SOCKET_BUFFER_BYTES];
+            while let Ok(length @ 1..) = input.read(&mut buffer).await
+                && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
+            {}
+        });
+        tokio::spawn(async move {
+            while let Some((arrival_time, chunk)) = chunks.recv().await {
+                tokio::time::sleep_until(arrival_time).await;
+                output.write_all(&chunk).await?;
+            }
+            output.shutdown().await
+        });
+    }
+    outer
 }
 
 fn update_set<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) {
@@ -303,6 +352,11 @@ impl Network for Sockets {
         backlog
             .send((Box::new(server_socket), format_address(process.host, 0)))
             .map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        let fixed_delay = fabric.fixed_delay.lock().filter(|(host_count, _)| process.host.max(host) < *host_count);
+        let server_wire = match fixed_delay {
+            Some((_, delay)) => insert_delay(server_wire, delay),
+            None => server_wire,
+        };
         let [(from_client, to_client), (from_server, to_server)] = [client_wire, server_wire].map(tokio::io::split);
         tokio::spawn(fabric.clone().forward(from_client, to_server, *process, server));
         tokio::spawn(fabric.clone().forward(from_server, to_client, server, *process));

@@ -62,8 +62,9 @@ impl DiskObjectStore {
         self.run_request(&prefix, |directory| {
             // Fails after a power cut.
             self.disk.get_available_bytes(directory)?;
-            let is_object =
-                |path: &PathBuf| path.starts_with(directory) && path.extension().is_none_or(|it| it != "tmp");
+            let is_object = |path: &PathBuf| {
+                path.starts_with(directory) && path.extension().is_none_or(|extension| extension != "tmp")
+            };
             let files = self.disk.list_files().into_iter().filter(|(path, _)| is_object(path));
             let describe = |(path, size): (PathBuf, u64)| {
                 Some(describe_object(Path::parse(path.strip_prefix(&self.directory).ok()?.to_str()?).ok()?, size))
@@ -133,9 +134,14 @@ impl ObjectStore for DiskObjectStore {
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let prefix = prefix.cloned().unwrap_or_default();
         let depth = prefix.parts().count() + 1;
-        let (objects, nested): (Vec<_>, Vec<_>) =
-            self.clone().list_objects(prefix).await?.into_iter().partition(|it| it.location.parts().count() == depth);
-        let prefixes = BTreeSet::from_iter(nested.iter().map(|it| Path::from_iter(it.location.parts().take(depth))));
+        let (objects, nested): (Vec<_>, Vec<_>) = self
+            .clone()
+            .list_objects(prefix)
+            .await?
+            .into_iter()
+            .partition(|object| object.location.parts().count() == depth);
+        let prefixes =
+            BTreeSet::from_iter(nested.iter().map(|object| Path::from_iter(object.location.parts().take(depth))));
         Ok(ListResult { objects, common_prefixes: Vec::from_iter(prefixes), extensions: Default::default() })
     }
 

@@ -66,11 +66,13 @@ impl Operator {
     pub async fn expire_events(&self, mut expiry: Expiry, random: &mut StdRng) -> Result<(), String> {
         let started_at = self.true_clock.get_wall_time();
         let change = ChangeRetention {
+            site: None,
             types: expiry.event_type.into_iter().map(String::from).collect(),
             max_age_seconds: Some(started_at.abs_diff(expiry.cutoff).div_ceil(1_000_000_000)),
             allow_unrecorded_types: true,
         };
-        let _: RetentionPolicy = self.client.post_json(RETENTION_PATH, &change).await.map_err(|it| it.to_string())?;
+        let _: RetentionPolicy =
+            self.client.post_json(RETENTION_PATH, &change).await.map_err(|error| error.to_string())?;
         let result = self.rewrite_records(JobKind::Expire, random).await;
         expiry.cutoff += self.true_clock.get_wall_time() - started_at;
         tracing::info!(?expiry, "the operator applied retention");

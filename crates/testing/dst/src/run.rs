@@ -14,10 +14,12 @@ use tokio::time::Instant;
 use crate::faults::{EXTENDED_FAULTS, FAULTS};
 use crate::fleet::EVENT_TYPES;
 use crate::follow_ups::Stage;
-use crate::investigator::{Defect, Question};
+use crate::health::check_versions;
+use crate::investigator::Defect;
 use crate::load::{Load, STEP};
 use crate::operator::Operator;
 use crate::panics::{record_panics, take_panics};
+use crate::question::Question;
 use crate::recovery::{draw_setup, run_recovery};
 use crate::simulation::{RECOVERY_TIMEOUT, Setup, Simulation};
 use crate::site::SITE;
@@ -133,6 +135,12 @@ pub fn run_schedule(
 
 impl Simulation {
     async fn run(&mut self, is_extended: bool) {
+        let end_time = self.run_until_recovered(is_extended).await;
+        self.check_recovered_cluster(is_extended, end_time).await;
+    }
+
+    /// Returns the time at which the load and the faults ended.
+    async fn run_until_recovered(&mut self, is_extended: bool) -> i64 {
         let faults = FAULTS.into_iter().chain(EXTENDED_FAULTS.into_iter().filter(|_| is_extended));
         let mut load = Load::draw(&self.world, faults, &mut self.random);
         load.is_extended = is_extended;
@@ -143,8 +151,16 @@ impl Simulation {
         }
         load.end_faults(&mut self.world);
         let (end_time, deadline) = (self.investigator.true_clock.get_wall_time(), Instant::now() + RECOVERY_TIMEOUT);
-        self.wait_until(async |simulation| simulation.check_recovery(end_time).await).await;
+        let check_recovery = async |simulation: &Self| {
+            simulation.check_recovery(end_time).await?;
+            check_versions(&simulation.world).await
+        };
+        self.wait_until(check_recovery).await;
         self.join_questions(load, deadline).await;
+        end_time
+    }
+
+    async fn check_recovered_cluster(&mut self, is_extended: bool, end_time: i64) {
         if is_extended
             && !self.has_violation()
             && let Err(cause) = self.compare_routes(end_time).await
@@ -171,7 +187,7 @@ impl Simulation {
                     let event_type = EVENT_TYPES.choose(random).copied().filter(|_| random.random_bool(0.3));
                     let cutoff = random.random_range(START_TIME..end_time);
                     operator.expire_events(Expiry { event_type, cutoff }, random).await?;
-                    self.investigator.note_route_dependent_robots(end_time).await?;
+                    self.investigator.record_route_dependent_robots(end_time).await?;
                     comparisons.iter_mut().for_each(|(_, expected)| *expected = None);
                 }
             }
@@ -200,6 +216,14 @@ impl Simulation {
     }
 }
 
+#[cfg(test)]
+mod admission_tests;
+#[cfg(test)]
+mod case_tests;
+#[cfg(test)]
+mod payload_tests;
+#[cfg(test)]
+mod registration_tests;
 #[cfg(test)]
 mod stream_tests;
 #[cfg(test)]

@@ -21,10 +21,11 @@ use crate::faults::World;
 use crate::fleet::SimulatedRobot;
 use crate::health::{check_health, list_false_findings};
 use crate::http::create_client;
-use crate::investigator::{Defect, Investigator, Question, Route};
+use crate::investigator::{Defect, Investigator};
 use crate::load::Load;
 use crate::machine::Machine;
 use crate::network::{Cut, Fabric, INVESTIGATOR_HOST, WITNESS_HOST};
+use crate::question::{Question, Route};
 use crate::site::{OTHER_SITE, Reporting, SITE, ZONES, describe_site};
 use crate::truth::{START_TIME, SharedTruth};
 use crate::witness::SimulatedWitness;
@@ -44,6 +45,10 @@ pub struct Setup {
     pub late_robot_count: usize,
     /// Whether there are two nodes in each of three failure domains. Otherwise each node has a failure domain of its own.
     pub has_shared_domains: bool,
+    /// Whether there are 60 robots on three nodes.
+    pub is_undersized: bool,
+    /// A fixed time that every byte takes from one node to another, beside the random one.
+    pub link_delay: Option<Duration>,
 }
 
 pub struct Simulation {
@@ -60,7 +65,10 @@ impl Simulation {
         let mut random = StdRng::seed_from_u64(seed);
         let (true_clock, fabric) = (TokioClock::new(START_TIME), Fabric::new(StdRng::from_rng(&mut random)));
         let (node_count, first_robot_count) = (random.random_range(3..=6), random.random_range(3..=5));
+        let (node_count, first_robot_count) =
+            if setup.is_undersized { (3, 60) } else { (node_count, first_robot_count) };
         let (node_count, domain_count) = if setup.has_shared_domains { (6, 3) } else { (node_count, node_count) };
+        setup.link_delay.into_iter().for_each(|delay| fabric.set_fixed_delay(node_count, delay));
         let robot_count = first_robot_count + setup.late_robot_count;
         let mut machines: Vec<_> = (0..node_count + robot_count)
             .map(|host| Machine::new(host, fabric.clone(), true_clock, &mut random))
@@ -165,10 +173,13 @@ impl Simulation {
             return;
         }
         let client = self.investigator.client.with_single_endpoint(self.get_first_member());
-        let fetch_gaps = async |_: &Self| client.get_json::<GapList>(GAPS_PATH).await.map_err(|it| it.to_string());
+        let fetch_gaps =
+            async |_: &Self| client.get_json::<GapList>(GAPS_PATH).await.map_err(|error| error.to_string());
         let Some(GapList { gaps }) = self.wait_until(fetch_gaps).await else { return };
         let has_gap = !gaps.is_empty() || matches!(self.investigator.defect, Some(Defect::FalseGap));
-        if has_gap && self.investigator.truth.lock().administration.disasters.iter().all(|it| it.is_declared) {
+        if has_gap
+            && self.investigator.truth.lock().administration.disasters.iter().all(|disaster| disaster.is_declared)
+        {
             self.report_violation(format!("gap: no control state was lost, and the cluster reports {gaps:?}"));
         }
         let Some(mut list) = self.wait_until(async |_| fetch_audit_log(&client).await).await else { return };

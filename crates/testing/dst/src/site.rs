@@ -45,6 +45,20 @@ impl Location {
         selection.zones.iter().any(|name| Some(name.as_str()) == zone)
             || self.point.zip(selection.near).is_some_and(is_near)
     }
+
+    /// Returns whether the last stored pose places the robot in the area, whichever that is. `poses` has the location
+    /// of each earlier pose, newest first, and whether the recorder can lack it. Such a pose can also be stored.
+    pub fn is_stored_in_area(&self, poses: impl Iterator<Item = (Self, bool)>, selection: &SelectionRequest) -> bool {
+        let is_in_area = |point| Self { point: self.point.and(point), ..*self }.is_in_area(selection);
+        for (pose, can_be_missing) in poses {
+            // A later zone replaces a pose.
+            let is_inside = is_in_area(pose.point.filter(|_| pose.zone == self.zone));
+            if !is_inside || !can_be_missing {
+                return is_inside;
+            }
+        }
+        is_in_area(None)
+    }
 }
 
 /// Returns a point in the interior of a zone.
@@ -63,4 +77,24 @@ pub fn describe_site(name: &str) -> NewSite {
     let geojson = json!({"type": "FeatureCollection", "features": features}).to_string().into();
     let map = SiteMap { since: 0, geojson, zones: ZONES.map(String::from).into(), geometry: Default::default() };
     NewSite { map: Some(map), ..NewSite::new(name) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn held_pose_proves_no_visit_after_a_pose_outside_the_area_that_can_be_stored() {
+        let selection = SelectionRequest { zones: vec![ZONES[0].into()], ..SelectionRequest::new(SITE, 0, 1) };
+        let [inside, outside] = [5.0, 25.0].map(|x| Location { point: Some([x, 5.0]), ..Location::default() });
+        for (poses, expected) in [
+            (vec![(outside, true), (inside, false)], false),
+            (vec![(inside, true), (inside, false)], true),
+            (vec![(inside, true), (outside, false)], false),
+            (vec![(inside, false), (outside, false)], true),
+            (vec![(inside, true)], false),
+        ] {
+            assert_eq!(poses[0].0.is_stored_in_area(poses.iter().copied(), &selection), expected);
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use cbb_client::DeferralOptions;
 use cbb_format::{ChainId, ChainRange, Hash, NANOSECONDS_PER_SECOND, Token};
 use parking_lot::Mutex;
 
@@ -53,6 +54,16 @@ pub struct Service {
     pub retired_at: Option<i64>,
 }
 
+/// The payloads that the robots defer.
+#[derive(Default)]
+pub struct Deferral {
+    pub options: DeferralOptions,
+    /// For each event whose payload a capture has reported as saved, the time of the first such report.
+    pub saved_times: BTreeMap<usize, i64>,
+    /// When each robot last lost its memory.
+    pub crash_times: BTreeMap<usize, i64>,
+}
+
 #[derive(Default)]
 pub struct Truth {
     /// In the order of recording, which is a causal order.
@@ -69,6 +80,7 @@ pub struct Truth {
     /// One element per robot after the recovery, and none before.
     pub services: Vec<Service>,
     pub expiry: Option<Expiry>,
+    pub deferral: Deferral,
     pub administration: Administration,
     /// The robots whose answers a known issue makes depend on the route. They are still checked against the truth.
     pub route_dependent_robots: BTreeSet<String>,
@@ -89,10 +101,13 @@ impl Truth {
     /// That ends at its retirement, unless `includes_retired`.
     pub fn was_in_site(&self, robot: usize, window: &RangeInclusive<i64>, includes_retired: bool) -> bool {
         let Some(Service { site_windows, retired_at }) = self.services.get(robot) else {
-            return self.first_change_times.get(&robot).is_none_or(|it| *window.start() < it - CLUSTER_TIME_ERROR_NS);
+            return self
+                .first_change_times
+                .get(&robot)
+                .is_none_or(|time| *window.start() < time - CLUSTER_TIME_ERROR_NS);
         };
         let end = retired_at.filter(|_| !includes_retired).map_or(i64::MAX, |time| time - 1).min(*window.end());
-        site_windows.iter().any(|it| *it.start().max(window.start()) <= end.min(*it.end()))
+        site_windows.iter().any(|site_window| *site_window.start().max(window.start()) <= end.min(*site_window.end()))
     }
 
     /// Returns whether an answer about the investigated site must account for `event`.
@@ -102,8 +117,19 @@ impl Truth {
 
     /// Returns whether retention may have deleted the payload of `event`.
     pub fn can_lack_payload(&self, event: &TrueEvent) -> bool {
-        self.expiry.is_some_and(|it| event.time < it.cutoff && it.event_type.is_none_or(|it| it == event.event_type))
-            && !self.is_held(event)
+        self.expiry.is_some_and(|expiry| {
+            event.time < expiry.cutoff && expiry.event_type.is_none_or(|event_type| event_type == event.event_type)
+        }) && !self.is_held(event)
+    }
+
+    pub fn is_deferred(&self, event: &TrueEvent) -> bool {
+        !event.payload.is_empty() && self.deferral.options.types.iter().any(|name| name == event.event_type)
+    }
+
+    /// Returns whether the event `index` has a deferred payload that need not be saved at `time`.
+    pub fn can_lack_deferred_payload(&self, index: usize, time: i64) -> bool {
+        let is_saved = self.deferral.saved_times.get(&index).is_some_and(|saved_at| *saved_at < time);
+        self.is_deferred(&self.events[index]) && !(is_saved && self.administration.disasters.is_empty())
     }
 
     pub fn is_held(&self, event: &TrueEvent) -> bool {
@@ -119,9 +145,9 @@ impl Truth {
     /// Returns whether the cluster can compare `event` with another at its position. A deleted event has no hash (the limit
     /// "resent copy"). By rule, a revoked key forks nothing, since a thief could otherwise discredit the robot's history.
     pub fn can_show_fork(&self, event: &TrueEvent) -> bool {
-        let is_revoked = self.administration.acts.iter().any(|act| {
-            self.administration.revokes_robot(act, event.robot)
-                && event.saved_at > Some(act.requested_at - CLUSTER_TIME_ERROR_NS)
+        let is_revoked = self.administration.admin_requests.iter().any(|admin_request| {
+            self.administration.revokes_robot(admin_request, event.robot)
+                && event.saved_at > Some(admin_request.requested_at - CLUSTER_TIME_ERROR_NS)
         });
         event.saved_at.is_some() && !self.can_lack_header(event) && !is_revoked
     }
@@ -162,7 +188,10 @@ impl Truth {
     /// Returns the robots that have two of `events` at one position.
     pub fn list_forked_robots<'a>(events: impl Iterator<Item = &'a TrueEvent>) -> BTreeSet<usize> {
         let mut positions = BTreeSet::new();
-        events.filter(|event| !positions.insert((event.token.chain, event.token.sequence))).map(|it| it.robot).collect()
+        events
+            .filter(|event| !positions.insert((event.token.chain, event.token.sequence)))
+            .map(|event| event.robot)
+            .collect()
     }
 
     pub fn acknowledge(&mut self, chain: ChainId, range: &ChainRange, time: i64) {

@@ -49,7 +49,7 @@ fn main() -> anyhow::Result<()> {
     let default = BlockCodec::new(7);
     for (label, codec) in [
         ("cold", default),
-        ("cold untransposed", BlockCodec { transposes: false, ..default }),
+        ("cold untransformed", BlockCodec { transforms: false, ..default }),
         ("cold level 1", BlockCodec { level: 1, ..default }),
         ("cold level 6", BlockCodec { level: 6, ..default }),
         ("cold level 12", BlockCodec { level: 12, ..default }),
@@ -84,7 +84,8 @@ fn read_recording(path: String) -> anyhow::Result<Vec<Event>> {
         event_type: message.channel.topic.clone(),
         payload: message.data.into_owned(),
     };
-    let mut events: Vec<_> = mcap::MessageStream::new(&bytes)?.map(|it| it.map(convert)).collect::<Result<_, _>>()?;
+    let mut events: Vec<_> =
+        mcap::MessageStream::new(&bytes)?.map(|message| message.map(convert)).collect::<Result<_, _>>()?;
     events.sort_by_key(|event| event.time_ns);
     Ok(events)
 }

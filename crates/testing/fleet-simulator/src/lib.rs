@@ -5,29 +5,35 @@
 
 mod audit;
 mod bench;
+mod clock;
 mod demo;
 mod error;
 mod latency;
+mod load_result;
 mod measurements;
+mod options;
 mod partition;
 mod plan;
 mod random;
 mod report;
+mod resources;
 mod robot;
 mod run;
 mod scenario;
+mod shaping;
+mod token_board;
 mod truth;
 mod workload;
 mod world;
 
-pub use bench::node_faults::NodeFaults;
-pub use bench::node_faults::create_faulty_platform;
+pub use bench::node_faults::{NodeFaults, create_faulty_platform};
 pub use bench::{BenchOptions, run_bench};
 pub use demo::{Incident, Warehouse};
 pub use error::SimError;
+pub use options::SimOptions;
 pub use partition::Partition;
 pub use plan::Plan;
 pub use report::Report;
-pub use run::{SimOptions, run_sim};
+pub use run::run_sim;
 pub use scenario::{Scenario, ScenarioError};
 pub use workload::payload::{PayloadGenerator, RecordingCache};

@@ -59,6 +59,30 @@ pub struct IncidentResult {
     pub reconnects: Vec<(f64, u64)>,
 }
 
+/// One answered query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueryRecord {
+    /// The name of its class.
+    pub class: String,
+    /// The run time for which it was scheduled.
+    pub start_seconds: f64,
+    /// The time from then to its last byte.
+    pub latency_ms: f64,
+    /// Its size and the duration of each phase, by name.
+    pub details: BTreeMap<String, f64>,
+}
+
+/// What the backlog lane of one robot carried during the load. Times are run times.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BacklogUpload {
+    /// Events that were acknowledged for the first time.
+    pub events: u64,
+    /// The time of the first acknowledgement.
+    pub first_ack_seconds: f64,
+    /// The time of the last acknowledgement.
+    pub last_ack_seconds: f64,
+}
+
 /// Everything that is measured during a run, except the servers' resources.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurements {
@@ -78,8 +102,10 @@ pub struct Measurements {
     pub query_event_count: u64,
     /// Bytes of those answers.
     pub query_bytes: u64,
-    /// Sums of the sizes and phase durations of those answers, by class index and name.
-    pub query_detail_sums: BTreeMap<(usize, String), f64>,
+    /// Each of those answers.
+    pub queries: Vec<QueryRecord>,
+    /// By robot index.
+    pub backlog_uploads: BTreeMap<usize, BacklogUpload>,
     /// Queries that their reader abandoned.
     pub cancelled_query_count: u64,
     /// Queries that every node refused for overload until the client's retry timeout.
@@ -110,10 +136,13 @@ pub struct Measurements {
 
 impl Measurements {
     /// Returns the mean size and phase durations of the answers to one class of queries.
-    pub fn compute_query_means(&self, class_index: usize) -> BTreeMap<String, f64> {
-        let query_count = self.query_by_class.summarize_one(class_index).count as f64;
-        let sums = self.query_detail_sums.iter().filter(|((index, _), _)| *index == class_index);
-        sums.map(|((_, name), sum)| (name.clone(), sum / query_count)).collect()
+    pub fn compute_query_means(&self, class_name: &str) -> BTreeMap<String, f64> {
+        let queries: Vec<_> = self.queries.iter().filter(|query| query.class == class_name).collect();
+        let mut means = BTreeMap::new();
+        for (name, value) in queries.iter().flat_map(|query| &query.details) {
+            *means.entry(name.clone()).or_default() += value / queries.len() as f64;
+        }
+        means
     }
 
     /// Adds everything in `other`.
@@ -126,9 +155,8 @@ impl Measurements {
         self.query_by_class.merge(&other.query_by_class);
         self.query_event_count += other.query_event_count;
         self.query_bytes += other.query_bytes;
-        for (key, sum) in other.query_detail_sums {
-            *self.query_detail_sums.entry(key).or_default() += sum;
-        }
+        self.queries.extend(other.queries);
+        self.backlog_uploads.extend(other.backlog_uploads);
         self.cancelled_query_count += other.cancelled_query_count;
         self.refused_query_count += other.refused_query_count;
         self.incidents.extend(other.incidents);

@@ -6,13 +6,12 @@ use std::ops::RangeBounds;
 use cbb_format::FindingKind;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::area::{AreaCounts, LocationKind};
-use crate::audit::violation::{Check, Violation};
+use crate::audit::violation::{AreaCounts, Check, LocationKind, Violation};
 use crate::latency::LatencySummary;
-use crate::measurements::{Goodput, Measurements, SLICE_NS, SiteTotals};
+use crate::load_result::LoadResult;
+use crate::measurements::{BacklogUpload, Goodput, Measurements, QueryRecord, SLICE_NS, SiteTotals};
 use crate::plan::{Plan, SitePlan};
-use crate::run::load::LoadResult;
-use crate::run::resources::NodeUsage;
+use crate::resources::NodeUsage;
 use crate::world::SiteLinks;
 
 /// Replicas of each shard.
@@ -125,6 +124,10 @@ pub struct Report {
     nodes: Vec<NodeReport>,
     sites: Vec<SiteReport>,
     slices: Vec<SliceReport>,
+    start_unix_seconds: f64,
+    interval_start_seconds: f64,
+    queries: Vec<QueryRecord>,
+    backlog_uploads: BTreeMap<String, BacklogUpload>,
 }
 
 /// What the leader knows about the cluster after the load.
@@ -232,8 +235,9 @@ impl Report {
             node_peak_rss_bytes: cluster.final_usage.iter().map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
             simulator_lag_p99_ms: measured.simulator_lag.summarize().p99_ms,
             simulator_cores: divide(measured.simulator_cpu_seconds, to_seconds(load.load_end_ns)),
-            query_class_means: (classes.clone().enumerate())
-                .map(|(index, class)| (class.name.clone(), measured.compute_query_means(index)))
+            query_class_means: classes
+                .clone()
+                .map(|class| (class.name.clone(), measured.compute_query_means(&class.name)))
                 .collect(),
             query_classes: classes
                 .enumerate()
@@ -243,9 +247,16 @@ impl Report {
             nodes: cluster.final_usage.iter().enumerate().map(create_node).collect(),
             sites,
             slices: create_slice_reports(&measured),
+            start_unix_seconds: to_seconds(load.start_true_time_ns),
+            interval_start_seconds: to_seconds(start.run_time_ns),
+            backlog_uploads: (measured.backlog_uploads.iter())
+                .map(|(index, upload)| (plan.robots[*index].name.clone(), *upload))
+                .collect(),
+            queries: measured.queries,
             violations: measured.audit.violations,
             violation_counts: measured.audit.violation_counts,
         };
+        report.queries.sort_by(|left, right| left.start_seconds.total_cmp(&right.start_seconds));
         report.disqualifications = report.list_disqualifications();
         report
     }

@@ -6,13 +6,13 @@ use std::sync::{Arc, OnceLock};
 use cbb_api::Client;
 use cbb_evidence::TrustRoot;
 
+use crate::clock::TrueClock;
+use crate::options::SimOptions;
 use crate::partition::Partition;
 use crate::plan::{Plan, SitePlan};
-use crate::robot::clock::TrueClock;
-use crate::robot::shaping::Bottleneck;
-use crate::robot::token_board::TokenBoard;
-use crate::run::SimOptions;
 use crate::scenario::fleet::SharedLinkSpec;
+use crate::shaping::Bottleneck;
+use crate::token_board::TokenBoard;
 use crate::truth::FleetTruth;
 
 /// The capped links of one site, as one partition sees them.

@@ -22,7 +22,7 @@ use indicatif::ProgressBar;
 
 use self::offline::BundleArguments;
 use self::table::{ALIGNED_ROW_COUNT, EventTable, Rows};
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult};
 use crate::selection::SelectionArguments;
@@ -92,7 +92,7 @@ impl Format {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let mut destination = Destination::open(arguments.output.as_deref())?;
     if matches!(arguments.format, Format::Parquet | Format::Mcap | Format::McapRaw) && destination.is_terminal() {
         return Err(BadInput::new("this format is binary; give --output FILE, or redirect standard output").into());
@@ -210,7 +210,7 @@ async fn read_summary(chunks: &mut Chunks<'_>) -> anyhow::Result<(serde_json::Va
 }
 
 /// Writes `summary` beside an output file whose format has no room for it.
-fn write_coverage_file(output: &Destination, summary: &serde_json::Value) -> anyhow::Result<()> {
+pub(super) fn write_coverage_file(output: &Destination, summary: &serde_json::Value) -> anyhow::Result<()> {
     let Some(path) = output.get_regular_path() else {
         return Ok(());
     };

@@ -65,6 +65,7 @@ struct TableEvent<'a, Citations> {
     subject: Option<&'a str>,
     citations: Citations,
     payload: Option<&'a [u8]>,
+    is_payload_deferred: bool,
 }
 
 struct TableCitation<'a> {
@@ -118,6 +119,7 @@ impl EventTable {
                 subject: event.subjects.first().map(String::as_str),
                 citations,
                 payload: payload.as_deref(),
+                is_payload_deferred: event.payload_deferred,
             };
             self.push_row(event, rows);
         }
@@ -158,6 +160,7 @@ impl EventTable {
                 subject: event.subjects().next(),
                 citations,
                 payload: payloads.read(&event)?,
+                is_payload_deferred: event.is_payload_deferred(),
             };
             self.push_row(event, &mut rows);
         }
@@ -196,6 +199,9 @@ impl EventTable {
     /// Returns the covered count, each missing span, and each finding.
     pub fn format_coverage(&self, summary: &ResultSummary) -> String {
         let mut lines = vec![format!("covered: {} robots", summary.covered.len())];
+        if !summary.suspended.is_empty() {
+            lines.push(format!("suspended: {} robots", summary.suspended.len()));
+        }
         if !summary.unlocated.is_empty() {
             lines.push(format!("LOCATION UNKNOWN: {}", summary.unlocated.join(", ")));
         }
@@ -251,12 +257,15 @@ impl EventTable {
         rows.push_cell(|text| text.write_str(event.event_type));
         rows.push_cell(|text| text.write_str(event.zone.unwrap_or_default()));
         rows.push_cell(|text| write_notes(event.note, event.flags, event.subject, event.citations, text));
-        rows.push_cell(|text| write_payload_preview(event.payload, text));
+        rows.push_cell(|text| match event.is_payload_deferred {
+            true => text.write_str("(deferred)"),
+            false => write_payload_preview(event.payload, text),
+        });
     }
 }
 
 /// Returns whether `time` is a real bound. The limits of 64-bit nanoseconds, in 1677 and 2262, stand for none.
-fn is_bound(time: &Timestamp) -> bool {
+pub fn is_bound(time: &Timestamp) -> bool {
     const MAX_BOUND_S: i64 = 9_200_000_000;
     time.as_second().abs() < MAX_BOUND_S
 }
@@ -279,7 +288,8 @@ fn write_notes<'a>(
         let verb = if is_observed { "matched with" } else { "cites" };
         write!(text, "{verb} {}:{sequence}", robot.unwrap_or("unknown chain"))?;
         // The bounds are rounded outward.
-        match delay.map(|it| ((it.min_ns as f64 / 1e6).floor(), it.max_ns.map(|ns| (ns as f64 / 1e6).ceil()))) {
+        match delay.map(|delay| ((delay.min_ns as f64 / 1e6).floor(), delay.max_ns.map(|ns| (ns as f64 / 1e6).ceil())))
+        {
             _ if status != "resolved" => write!(text, " ({status}), ")?,
             Some((min_ms, Some(max_ms))) => write!(text, " after {min_ms} to {max_ms} ms, ")?,
             Some((min_ms, None)) => write!(text, " after at least {min_ms} ms, ")?,

@@ -14,7 +14,7 @@ use cbb_format::FleetId;
 use cbb_platform::Platform;
 
 use crate::commands::agent::classify_client_error;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::input::InvitationArguments;
 
@@ -96,7 +96,7 @@ async fn enroll_as_operator(
     Ok((RobotPlacement { name, site }, enrollment, enrolled.robots.pop().context("the response has no robot")?))
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let (robot, enrollment, enrolled) = match arguments.invitation.load()? {
         Some(invitation) => enroll_with_token(&Client::new(&invitation)?, &arguments).await?,
         None => enroll_as_operator(&context.create_client()?, &arguments).await?,

@@ -8,7 +8,7 @@ use cbb_api::{Client, ClientConfig, Secret};
 use cbb_convert::escape_formulas;
 
 use super::roster::parse_roster;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::input::{parse_duration_seconds, read_text_file};
 use crate::output::print_table;
@@ -34,7 +34,7 @@ pub struct Arguments {
     /// With --csv, the CSV file to write, with the columns name, site and token
     #[arg(long, value_name = "FILE", requires = "csv")]
     output: Option<PathBuf>,
-    /// With --csv, list the robots that the file describes, and create nothing
+    /// With --csv, check and list the robots that the file describes, and create nothing
     #[arg(long, requires = "csv")]
     dry_run: bool,
     /// Allow robots that are already enrolled; using the token revokes their old keys
@@ -45,22 +45,23 @@ pub struct Arguments {
     expires_in: u64,
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let robots = match &arguments.csv {
         Some(path) => parse_roster(&read_text_file(path)?, arguments.site.as_deref())
             .map_err(|error| BadInput::new(format!("{}: {error}", path.display())))?,
         None => Vec::from_iter(arguments.name.zip(arguments.site).map(|(name, site)| RobotPlacement { name, site })),
     };
-    if arguments.dry_run {
-        print_table(["ROBOT", "SITE"], robots.into_iter().map(|robot| [robot.name, robot.site]))?;
-        return Ok(ExitStatus::Success);
-    }
-    if arguments.csv.is_some() && arguments.output.is_none() {
+    if arguments.csv.is_some() && arguments.output.is_none() && !arguments.dry_run {
         return Err(BadInput::new("--csv needs --output FILE for the tokens, or --dry-run").into());
     }
     let config = context.load_config()?;
-    let request = CreateEnrollmentTokens { robots, replace: arguments.replace, lifetime_seconds: arguments.expires_in };
+    let Arguments { replace, dry_run, .. } = arguments;
+    let request = CreateEnrollmentTokens { robots, replace, dry_run, lifetime_seconds: arguments.expires_in };
     let CreatedTokens { tokens, endpoints } = Client::new(&config)?.post_json(ENROLLMENT_TOKENS_PATH, &request).await?;
+    if dry_run {
+        print_table(["ROBOT", "SITE"], request.robots.into_iter().map(|robot| [robot.name, robot.site]))?;
+        return Ok(ExitStatus::Success);
+    }
     let config = ClientConfig { endpoints, ..config };
     let invitations =
         tokens.into_iter().map(|created| ClientConfig { token: Some(created.token), ..config.clone() }.to_invitation());

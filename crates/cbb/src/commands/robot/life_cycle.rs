@@ -1,12 +1,12 @@
-//! `cbb robot list`, `move`, `locate`, `revoke` and `retire`.
+//! `cbb robot list`, `move`, `locate`, `suspend`, `resume`, `revoke` and `retire`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_api::Request;
 use cbb_api::access::RobotPlacement;
 use cbb_api::robots::{
-    LOCATE_ROBOT_PATH, LocateRobot, MOVE_ROBOT_PATH, RETIRE_ROBOT_PATH, REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot,
-    RevokeRobot, RobotInfo, RobotList,
+    ChangeService, LOCATE_ROBOT_PATH, LocateRobot, MOVE_ROBOT_PATH, RESUME_ROBOT_PATH, RETIRE_ROBOT_PATH,
+    REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot, RevokeRobot, RobotInfo, RobotList, SUSPEND_ROBOT_PATH,
 };
 use cbb_api::workbench::{ROBOT_STATUS_PATH, RobotStatusList};
 use cbb_format::KeyId;
@@ -14,7 +14,7 @@ use cbb_warning::WarningKind;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{DecimalBytes, HumanCount};
 
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table, shorten_time};
 use crate::warnings::print_warnings;
@@ -67,6 +67,26 @@ fn parse_position(text: &str) -> Result<[f64; 2], &'static str> {
     position.ok_or("expected two finite numbers X,Y")
 }
 
+/// Take a switched-off robot out of service, so that answers list it as suspended instead of incomplete
+///
+/// That holds from now on, if the robot never ran or its chain ends in a shutdown. It ends when the robot is resumed or starts again.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  cbb robot suspend cart-0301")]
+pub struct SuspendArguments {
+    /// The robots' names
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+}
+
+/// Put a suspended robot back in service, so that later windows expect it again
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  cbb robot resume cart-0301")]
+pub struct ResumeArguments {
+    /// The robots' names
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+}
+
 /// Revoke a robot's keys; what it uploads afterwards is saved and marked, and gives no coverage
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  cbb robot revoke cart-0412 --reason 'compute module stolen'")]
@@ -111,7 +131,7 @@ impl ListedRobot {
     }
 }
 
-pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandResult {
+pub async fn run_list(arguments: ListArguments, context: &CommandContext) -> CommandResult {
     let client = &context.create_client()?;
     let list: RobotList = client.fetch_json(&Request::get(ROBOTS_PATH).with_parameter("site", arguments.site)).await?;
     let fetch_statuses = move |site: String| async move {
@@ -123,7 +143,8 @@ pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandRes
     let warnings = lists.iter().flat_map(|list| &list.warnings);
     let warnings = warnings.filter(|warning| warning.kind != WarningKind::RegistryUnconfirmed);
     print_warnings(BTreeMap::from_iter(warnings.map(|warning| (&warning.message, warning))).into_values());
-    let statuses: BTreeMap<_, _> = lists.iter().flat_map(|list| &list.robots).map(|it| (&it.name, it)).collect();
+    let statuses: BTreeMap<_, _> =
+        lists.iter().flat_map(|list| &list.robots).map(|robot| (&robot.name, robot)).collect();
     let robots = list.robots.into_iter().map(|robot| {
         let status = statuses.get(&robot.name);
         ListedRobot {
@@ -143,25 +164,51 @@ pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandRes
     Ok(ExitStatus::Success)
 }
 
-pub async fn run_move(MoveArguments { name, site }: MoveArguments, context: &Context) -> CommandResult {
-    change_robot(context, MOVE_ROBOT_PATH, &RobotPlacement { name, site }).await
+pub async fn run_move(MoveArguments { name, site }: MoveArguments, context: &CommandContext) -> CommandResult {
+    change_robots(context, MOVE_ROBOT_PATH, &[RobotPlacement { name, site }]).await
 }
 
-pub async fn run_locate(LocateArguments { name, zone, at, .. }: LocateArguments, context: &Context) -> CommandResult {
-    change_robot(context, LOCATE_ROBOT_PATH, &LocateRobot { name, zone, position: at }).await
+pub async fn run_locate(
+    LocateArguments { name, zone, at, .. }: LocateArguments,
+    context: &CommandContext,
+) -> CommandResult {
+    change_robots(context, LOCATE_ROBOT_PATH, &[LocateRobot { name, zone, position: at }]).await
 }
 
-pub async fn run_revoke(RevokeArguments { name, key, reason }: RevokeArguments, context: &Context) -> CommandResult {
-    change_robot(context, REVOKE_ROBOT_PATH, &RevokeRobot { name, key, reason }).await
+pub async fn run_revoke(
+    RevokeArguments { name, key, reason }: RevokeArguments,
+    context: &CommandContext,
+) -> CommandResult {
+    change_robots(context, REVOKE_ROBOT_PATH, &[RevokeRobot { name, key, reason }]).await
 }
 
-pub async fn run_retire(RetireArguments { name }: RetireArguments, context: &Context) -> CommandResult {
-    change_robot(context, RETIRE_ROBOT_PATH, &RetireRobot { name }).await
+pub async fn run_retire(RetireArguments { name }: RetireArguments, context: &CommandContext) -> CommandResult {
+    change_robots(context, RETIRE_ROBOT_PATH, &[RetireRobot { name }]).await
 }
 
-async fn change_robot(context: &Context, path: &str, request: &impl serde::Serialize) -> CommandResult {
-    let robot = context.create_client()?.post_json(path, request).await?;
-    print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], [format_robot(robot)])?;
+pub async fn run_suspend(SuspendArguments { names }: SuspendArguments, context: &CommandContext) -> CommandResult {
+    change_robots(context, SUSPEND_ROBOT_PATH, &Vec::from_iter(names.into_iter().map(|name| ChangeService { name })))
+        .await
+}
+
+pub async fn run_resume(ResumeArguments { names }: ResumeArguments, context: &CommandContext) -> CommandResult {
+    change_robots(context, RESUME_ROBOT_PATH, &Vec::from_iter(names.into_iter().map(|name| ChangeService { name })))
+        .await
+}
+
+/// Posts `requests` in turn until one fails, and prints the robots that have changed.
+async fn change_robots(context: &CommandContext, path: &str, requests: &[impl serde::Serialize]) -> CommandResult {
+    let (client, mut rows, mut result) = (context.create_client()?, Vec::new(), Ok(()));
+    for request in requests {
+        result = client.post_json(path, request).await.map(|robot| rows.push(format_robot(robot)));
+        if result.is_err() {
+            break;
+        }
+    }
+    if !rows.is_empty() {
+        print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], rows)?;
+    }
+    result?;
     Ok(ExitStatus::Success)
 }
 

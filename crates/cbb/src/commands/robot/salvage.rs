@@ -6,12 +6,13 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_api::Client;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, UnanchoredEnd};
-use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool, UnanchoredBoots};
+use cbb_client::{RobotDirectory, SalvagedPayloads, SalvagedSegment, SalvagedSpool, UnanchoredBoots};
 use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
 use cbb_platform::Platform;
+use indicatif::DecimalBytes;
 
 use crate::commands::agent::classify_client_error;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::destination::{set_progress_template, start_spinner};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::escape_control_characters;
@@ -89,7 +90,32 @@ impl Uploader {
     }
 }
 
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+/// Uploads the deferred payloads of `spool`, and returns whether any are damaged or were refused.
+async fn salvage_payloads(spool: &SalvagedSpool, uploader: &mut Uploader) -> anyhow::Result<bool> {
+    let (lost_entry_count, mut has_damage, mut byte_count) = (uploader.lost_count, false, 0);
+    let progress = start_spinner("uploading deferred payloads");
+    for file in spool.iter_payloads()? {
+        let SalvagedPayloads { first_sequence, bytes } = file?;
+        let Some(Ok(segment)) = bytes.map(Segment::parse) else {
+            eprintln!(
+                "error: cannot salvage the deferred payloads from sequence={first_sequence}: their file is damaged"
+            );
+            has_damage = true;
+            continue;
+        };
+        byte_count += segment.get_bytes().len() as u64;
+        let (chain, sequences, bytes) = (segment.chain, segment.sequences, Some(segment.get_bytes().clone()));
+        uploader.add_segment(SalvagedSegment { chain, sequences, bytes }).await?;
+    }
+    uploader.send_batch().await?;
+    progress.finish_and_clear();
+    if byte_count > 0 {
+        println!("sent {} of deferred payloads", DecimalBytes(byte_count));
+    }
+    Ok(has_damage || uploader.lost_count > lost_entry_count)
+}
+
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let (platform, path) = (Platform::system(), &arguments.robot_directory);
     let spool = SalvagedSpool::open(&platform, path).map_err(classify_client_error)?;
     let robot = match arguments.robot {
@@ -136,6 +162,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         uploader.saved_count - sealed_count,
         uploader.lost_count
     );
+    let has_lost_payloads = salvage_payloads(&spool, &mut uploader).await?;
     if uploader.unlinked_count > 0 {
         eprintln!(
             "note: the cluster has later entries to which this spool does not link, so {} entries are saved without their \
@@ -146,5 +173,6 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     if spool.is_end_lost() {
         eprintln!("error: the newest journal is missing or unreadable, so an unknown number of later entries is lost");
     }
-    Ok(if uploader.lost_count == 0 && !spool.is_end_lost() { ExitStatus::Success } else { ExitStatus::Incomplete })
+    let is_complete = uploader.lost_count == 0 && !spool.is_end_lost() && !has_lost_payloads;
+    Ok(if is_complete { ExitStatus::Success } else { ExitStatus::Incomplete })
 }

@@ -8,6 +8,8 @@ use axum::http::{HeaderMap, HeaderName, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use cbb_api::access::{CALLER_PATH, CallerInfo};
+use cbb_api::capture::CAPTURE_PATH;
+use cbb_api::cases::{CASE_NOTES_PATH, CASE_PINS_PATH, CASES_PATH, CLOSE_CASE_PATH, EXPORT_CASE_PATH, SHOW_CASE_PATH};
 use cbb_api::findings::FINDINGS_PATH;
 use cbb_api::history::HOLDS_PATH;
 use cbb_api::query::{EXPLAIN_PATH, EXPORT_PATH, QUERY_PATH, SEARCH_PATH};
@@ -19,8 +21,9 @@ use cbb_api::{ApiError, Client, Request};
 use cbb_http::{HttpError, Query};
 use cbb_workbench::accepts_zstd;
 
-const GET_PATHS: [&str; 6] = [CALLER_PATH, SITES_PATH, SITE_MAP_PATH, ROBOT_STATUS_PATH, FINDINGS_PATH, HOLDS_PATH];
-const POST_PATHS: [&str; 10] = [
+const GET_PATHS: [&str; 8] =
+    [CALLER_PATH, SITES_PATH, SITE_MAP_PATH, ROBOT_STATUS_PATH, FINDINGS_PATH, HOLDS_PATH, CASES_PATH, SHOW_CASE_PATH];
+const POST_PATHS: [&str; 16] = [
     TIMELINE_PATH,
     COVERAGE_PATH,
     VERIFY_PATH,
@@ -30,7 +33,13 @@ const POST_PATHS: [&str; 10] = [
     EXPORT_PATH,
     REPORT_PATH,
     PRIORITIZE_PATH,
+    CAPTURE_PATH,
     HOLDS_PATH,
+    CASES_PATH,
+    CASE_NOTES_PATH,
+    CASE_PINS_PATH,
+    EXPORT_CASE_PATH,
+    CLOSE_CASE_PATH,
 ];
 
 /// Checks the credential, and returns only the routes that the page uses.
@@ -56,7 +65,7 @@ async fn forward_request(
         error => HttpError::unavailable(error),
     })?;
     let is_forwarded = |name: &HeaderName| {
-        [header::CONTENT_TYPE, header::CONTENT_DISPOSITION, header::CONTENT_ENCODING].contains(name)
+        [header::CONTENT_TYPE, header::CONTENT_DISPOSITION, header::CONTENT_ENCODING, header::ETAG].contains(name)
             || name.as_str().starts_with("cbb-")
     };
     let headers = response.headers().iter().filter(|(name, _)| is_forwarded(name));

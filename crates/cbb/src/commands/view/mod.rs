@@ -21,7 +21,7 @@ use cbb_workbench::build_page_routes;
 use tokio::net::TcpListener;
 
 use super::report::BundleSource;
-use crate::context::Context;
+use crate::context::CommandContext;
 use crate::exit::{CommandResult, ExitStatus};
 
 /// Open an evidence bundle, or the configured cluster, in the web page
@@ -41,7 +41,7 @@ pub struct Arguments {
 }
 
 /// Runs the command.
-pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResult {
     let routes = match arguments.source.open_file()? {
         Some(file) => bundle_routes::build_routes(file),
         None => cluster_proxy::build_routes(context.create_client()?).await?,

@@ -42,7 +42,7 @@ pub(super) async fn pause_agent(agent: &Child) {
     wait_until("the agent is paused", async || {
         let mut threads = std::fs::read_dir(format!("/proc/{}/task", agent.id().unwrap())).unwrap().flatten();
         threads
-            .all(|it| std::fs::read_to_string(it.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))
+            .all(|thread| std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T ")))
             .then_some(())
     })
     .await

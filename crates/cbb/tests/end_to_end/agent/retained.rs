@@ -34,9 +34,9 @@ fn fill_buffer(recorder: &Recorder) {
 async fn list_drive_entries(cluster: &TestCluster, start: Timestamp) -> Vec<String> {
     let options = format!("{} --include-system --type /drive --type cbb.schema:/drive", select_since(start));
     let answer = run_query(cluster, &options).await;
-    let events = list_events(&answer).into_iter().filter(|it| it["type"].as_str().unwrap().ends_with("/drive"));
+    let events = list_events(&answer).into_iter().filter(|event| event["type"].as_str().unwrap().ends_with("/drive"));
     let describe_payload = |payload: Vec<u8>| {
-        ChannelSchema::decode(&payload).map_or(String::from_utf8(payload).unwrap(), |it| it.message_encoding)
+        ChannelSchema::decode(&payload).map_or(String::from_utf8(payload).unwrap(), |schema| schema.message_encoding)
     };
     events.map(decode_payload).map(describe_payload).collect()
 }

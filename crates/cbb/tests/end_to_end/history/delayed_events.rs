@@ -8,6 +8,8 @@ use cbb_client::{Arrival, Event, InputQueue, MAX_EVENT_DELAY, OfflineRobot, Omis
 use cbb_platform::Platform;
 
 use super::*;
+use crate::harness::list_field;
+use crate::robot_session::RunningAgent;
 
 /// Keeps watermarks and anchors from advancing the chain, so that no load changes an entry's time.
 #[derive(Default)]
@@ -46,7 +48,7 @@ async fn delayed_event_is_in_the_window_of_its_true_time_on_every_route() {
     let window = format!("--site plant --from {start} --to {end}");
     let list_obstacles = async |command: &str| {
         let answer = cluster.run(&format!("{command} --format json")).await.parse_json();
-        Vec::from_iter(answer["events"].as_array().unwrap().iter().filter(|it| it["type"] == "obstacle").cloned())
+        Vec::from_iter(answer["events"].as_array().unwrap().iter().filter(|event| event["type"] == "obstacle").cloned())
     };
     for is_archived in [false, true] {
         if is_archived {
@@ -62,5 +64,38 @@ async fn delayed_event_is_in_the_window_of_its_true_time_on_every_route() {
         assert_eq!(list_obstacles(&format!("search {window}")).await.len(), 1);
         let counts = cluster.run(&format!("search {window} --type obstacle --count --format json")).await.parse_json();
         assert_eq!(counts["total_count"], 1);
+    }
+}
+
+#[tokio::test]
+async fn late_event_from_before_the_enrolment_is_listed_on_every_route() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "tug"]).await;
+    let event_time = Timestamp::now() - jiff::SignedDuration::from_mins(10);
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "tick"})).await;
+    let age_ms = Timestamp::now().duration_since(event_time).as_millis() as u64;
+    agent.save_event(json!({"type": "obstacle", "age_ms": age_ms})).await;
+    agent.finish().await;
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+
+    let select_minutes = |from, to| {
+        let [from, to] = [from, to].map(|minutes| event_time + jiff::SignedDuration::from_mins(minutes));
+        format!("--site plant --from {from} --to {to}")
+    };
+    for is_archived in [false, true] {
+        if is_archived {
+            archive_everything(&cluster).await;
+        }
+        for filter in ["", "--robot cart", "--type obstacle"] {
+            let selection = format!("{} {filter}", select_minutes(-1, 5));
+            let answer = cluster.run(&format!("query {selection} --format json")).await.parse_json();
+            assert_eq!(list_field(&answer["events"], "type"), ["obstacle"], "{selection} is_archived={is_archived}");
+            assert_eq!(list_reasons(&answer), ["cart overflow"]);
+            export_and_verify(&cluster, &selection).await;
+            let exported = cluster.run("query --bundle incident.cbb --trust-root root.json --format json").await;
+            assert_eq!(exported.parse_json()["events"], answer["events"]);
+        }
+        let earlier = cluster.run(&format!("query {} --format json", select_minutes(-3, -1))).await.parse_json();
+        assert_eq!([&earlier["events"], &earlier["covered"]], [&json!([]); 2]);
     }
 }

@@ -73,6 +73,9 @@ async fn write_fixture() {
         }
         record_with(&cluster, "cart", "", &[]).await;
     }
+    let erased = Incident::record(&cluster, &[create_event("erased", 0)]).await;
+    cluster.run(&format!("erase {} --type erased --reason DSR-17", erased.selection)).await.assert_success();
+    cluster.run("retention set --site plant --type erased --max-age 7777d").await.assert_success();
     // A loss since the start of the operating system, and entries that state a delay.
     let input = "{\"command\": \"open_input\", \"name\": \"/odom\"}\n{\"command\": \"close_input\"}\n";
     run_agent(&cluster, "relay", "", input).await.assert_success();
@@ -85,6 +88,11 @@ async fn write_fixture() {
     cold_events[32..].iter_mut().for_each(|event| event["age_ms"] = 100.into());
     let cold = Incident::record(&cluster, &cold_events).await;
     cluster.run(&format!("hold create claim {}", cold.selection)).await.assert_success();
+    cluster.run("trigger create crash --type collision --webhook https://pager.invalid/").await.assert_success();
+    cluster.run(&format!("case create incident {}", cold.selection)).await.assert_success();
+    cluster.run("case note incident braked-late").await.assert_success();
+    let is_saved = async || cluster.run("case export incident --saved --output /dev/null").await.status == 0;
+    crate::harness::wait_until("the case's bundle is saved", async || is_saved().await.then_some(())).await;
     archive_everything(&cluster).await;
     // A spool, a pending citation in a data file, and a write-ahead log.
     let spooled_events = [create_event("spooled", 0), json!({"type": "delayed", "age_ms": 100})];
@@ -112,6 +120,8 @@ async fn write_fixture() {
         "spooled": spooled["hash"],
         "spooled_selection": spooled_selection,
         "robot_with_loss": "relay",
+        "case": "incident",
+        "erasure": "DSR-17",
     });
     std::fs::write(cluster.get_path("expected.json"), format!("{expected}\n")).unwrap();
     for index in 0..3 {
@@ -150,6 +160,10 @@ async fn check_fixture(directory: &Path) {
     assert!(cluster.run("hold list").await.assert_success().stdout.contains("claim"));
     assert!(cluster.run("audit").await.assert_success().stdout.contains("hold.create"));
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+    if let Some(reason) = expected["erasure"].as_str() {
+        let output = cluster.run("retention list").await.assert_success().stdout;
+        assert!(output.contains(reason) && output.contains("7777d"), "{output}");
+    }
 
     wait_for_pending(&cluster, 1).await;
     record_with(&cluster, "door", "", &[]).await;
@@ -162,6 +176,15 @@ async fn check_fixture(directory: &Path) {
         assert!(list_reasons(&answer).contains(&format!("{robot} overflow")));
     }
 
+    let check_case = async || {
+        let Some(name) = expected["case"].as_str() else { return };
+        assert!(cluster.run(&format!("case show {name}")).await.assert_success().stdout.contains("braked-late"));
+        cluster.run(&format!("case export {name} --saved --output case.cbb")).await.assert_success();
+        cluster.run("verify case.cbb --trust-root cluster/trust-root.json").await.assert_success();
+        assert!(cluster.run("trigger list").await.assert_success().stdout.contains("https://pager.invalid"));
+    };
+    check_case().await;
+
     // The backup's own control state, on empty disks.
     archive_everything(&cluster).await;
     for index in 0..3 {
@@ -172,6 +195,7 @@ async fn check_fixture(directory: &Path) {
     answer["events"].as_array_mut().unwrap().retain(|event| event["hash"] != expected["spooled"]);
     assert_eq!(list_recorded_fields(&answer), expected["events"]);
     assert!(cluster.run("hold list").await.assert_success().stdout.contains("claim"));
+    check_case().await;
 }
 
 #[tokio::test]

@@ -55,7 +55,8 @@ async fn retained_value_stays_unconfirmed_after_the_overflow_has_expired() {
     }
     let answer = run_query(&cluster, &selection).await;
     assert_eq!(list_types(&answer["events"]), ["speed_limit*"; 2]);
-    let findings = answer["findings"].as_array().unwrap().iter().filter(|it| it["kind"] == "retained_unconfirmed");
+    let findings =
+        answer["findings"].as_array().unwrap().iter().filter(|finding| finding["kind"] == "retained_unconfirmed");
     assert_eq!(Vec::from_iter(findings.map(|finding| &finding["robot"])), ["dropping"], "{}", answer["findings"]);
 }
 
@@ -283,4 +284,16 @@ async fn retention_deletes_nothing_until_every_disk_has_returned_its_holds() {
         cluster.run("retention list --format json").await.stdout.contains("redacted_events").then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn hold_without_a_majority_names_the_silent_nodes() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    for index in [1, 2] {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    let output = cluster.run(&format!("hold create claim {selection}")).await;
+    let message = output.assert_error(1, "no answer from node-2, node-3").stderr;
+    assert!(!message.contains('{'), "{message}");
 }

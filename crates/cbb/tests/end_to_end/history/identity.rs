@@ -195,14 +195,13 @@ async fn start_with_unusable_store() -> (TestCluster, Arc<AtomicBool>) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replaced disk stays recovering")]
-async fn known_issue_replaced_disk_stays_recovering_while_an_unadopted_store_hangs() {
+async fn replaced_disk_recovers_while_an_unadopted_store_hangs() {
     const RECOVERY_TIMEOUT: Duration = Duration::from_secs(4);
     let (cluster, is_hung) = start_with_unusable_store().await;
     record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
     is_hung.store(true, Ordering::Relaxed);
-    // The node sometimes recovers, depending on the order of its tasks at the start, so the replacement is repeated.
-    for _ in 0..50 {
+    // The import waits only if it starts before the adoption fails, which depends on the order of the node's tasks.
+    for _ in 0..3 {
         cluster.nodes.kill_node(0).await.unwrap();
         std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
         cluster.nodes.start_node(0).await.unwrap();

@@ -9,7 +9,7 @@ const HIDDEN_OBJECT: &str = "hidden-object";
 async fn archive_and_hide_object(cluster: &TestCluster) -> PathBuf {
     let earlier_files = find_files(cluster, "/objects/");
     archive_everything(cluster).await;
-    let (_, path) = find_files(cluster, "/objects/").into_iter().find(|it| !earlier_files.contains(it)).unwrap();
+    let (_, path) = find_files(cluster, "/objects/").into_iter().find(|file| !earlier_files.contains(file)).unwrap();
     restart_nodes(cluster, |_| drop(std::fs::rename(&path, cluster.get_path(HIDDEN_OBJECT)))).await;
     path
 }
@@ -360,9 +360,7 @@ async fn assert_destroyed_branch_is_lost(lost_event_count: usize, is_prefix_arch
     let reasons = list_reasons(&answer);
     // The reported loss then has all sequences of the missing extent, and no replica can tell whether its object will return.
     let is_lost = is_prefix_archived && reasons.contains(&"cart recorder_loss".to_owned());
-    // A span of the destroyed branch can follow.
-    let is_unreadable = reasons.iter().take(2).eq(["cart fork", "cart replicas_unavailable"]);
-    assert!(is_lost || is_unreadable, "{reasons:?}");
+    assert!(is_lost || reasons == ["cart fork", "cart replicas_unavailable"], "{answer}");
     std::fs::rename(hidden_path, intact_path).unwrap();
     let has_returned = async || {
         let answer = run_query(&cluster, &format!("{intact_selection} --type tick")).await;

@@ -29,3 +29,31 @@ async fn citation_stays_lost_tail_after_the_later_boot_has_expired() {
         run_query(&cluster, "--site plant --robot tug --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z").await;
     assert_eq!(crate::robot_session::list_events(&answer)[0]["citations"][0]["status"], "lost_tail");
 }
+
+#[tokio::test]
+async fn lost_entry_has_one_finding_however_often_it_is_cited() {
+    const CITATION_COUNT: u64 = 40;
+    let cluster = TestCluster::start_with(3, NO_ARCHIVE).await;
+    let (mut cart, mut tug) = (RawRobot::enroll(&cluster, "cart").await, RawRobot::enroll(&cluster, "tug").await);
+    let mut crashed = cart.clone();
+    crashed.record_events(3, "lost");
+    (0..CITATION_COUNT).for_each(|index| tug.record_citation(crashed.get_citation(4 + index % 2)));
+    let boot = cbb_format::system::SystemEvent::Boot { last_sealed_sequence: 2 };
+    cart.record(boot.get_type(), &boot.encode(), |header| header.boot += 1);
+    cart.record_events(3, "a");
+    // The finding about this citation is the last one, since the others of its robot are checked before it.
+    let mut mismatched = cart.get_citation(5);
+    mismatched.token.hlc += 1;
+    upload_ranges(&cart, &[(2, 2), (3, 6)]).await;
+    upload_ranges(&tug, &[(2, 2 + CITATION_COUNT)]).await;
+    let wait_for_finding = async |kind: &str| {
+        wait_until(kind, async || list_finding_kinds(&cluster).await.contains(&kind.into()).then_some(())).await
+    };
+    wait_for_finding("lost_tail").await;
+    tug.record_citation(mismatched);
+    upload_ranges(&tug, &[(3 + CITATION_COUNT, 3 + CITATION_COUNT)]).await;
+    wait_for_finding("mismatch").await;
+    let findings = cluster.run("findings --format json").await.parse_json();
+    let kinds = crate::harness::list_field(&findings["findings"], "kind");
+    assert_eq!(kinds.iter().filter(|kind| **kind == "lost_tail").count(), 2, "{findings}");
+}

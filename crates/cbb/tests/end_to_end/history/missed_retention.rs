@@ -80,7 +80,7 @@ async fn insert_segment(data_directory: &Path, bytes: bytes::Bytes) {
         Store::open(cbb_platform::Platform::system(), StoreConfig::new(data_directory.join("store"))).await.unwrap();
     let (segment, mut decoded) = (Segment::parse(bytes).unwrap(), DecodedSegment::default());
     decoded.decode(&segment).unwrap();
-    let stream = store.list_all_streams().into_iter().find(|it| it.key.chain == segment.chain).unwrap().key;
+    let stream = store.list_all_streams().into_iter().find(|status| status.key.chain == segment.chain).unwrap().key;
     let summary = Summary::extract(stream, &segment, &decoded, Timestamp::now().as_nanosecond() as i64, |_| true);
     store.insert(vec![StoredRecord::new(summary, &segment, &decoded, None)], Priority::Live).await.unwrap();
     store.close().await;

@@ -97,6 +97,7 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await >= EVENT_COUNT);
     held.assert_unchanged(&cluster).await;
+    assert!(cluster.run("retention apply --dry-run").await.assert_success().stdout.contains(r#"holds are ["claim"]"#));
     assert_eq!(list_reasons(&run_query(&cluster, &before.selection).await), ["cart expired"]);
     let late_hold = cluster.run(&format!("hold create late {}", before.selection)).await;
     late_hold.assert_error(0, "has already expired");
@@ -147,7 +148,7 @@ async fn hold_keeps_the_causes_that_its_answer_omits_and_other_targets_are_expir
         let selection = format!("--site plant --robot cart --from {start} --to {}", get_shifted_time(41));
         let answer = run_query(&cluster, &selection).await;
         let statuses = list_statuses(&answer);
-        assert!(statuses.len() >= citation_count && statuses.iter().all(|it| *it == "expired"), "{statuses:?}");
+        assert!(statuses.len() >= citation_count && statuses.iter().all(|status| *status == "expired"), "{statuses:?}");
         let verdict = export_and_verify(&cluster, &selection).await.to_string();
         assert!(verdict.contains("expired_citations") && !verdict.contains("pending_citations"), "{verdict}");
         let explanation =

@@ -11,14 +11,25 @@ use tokio::process::{Child, Command};
 use crate::harness::wait_until;
 
 pub const BUCKET: &str = "fleet";
+const LOG_NAME: &str = "weed.log";
 const REGION: &str = "us-east-1";
 const ACCESS_KEY_ID: &str = "recorder";
 const SECRET_ACCESS_KEY: &str = "secret-of-this-test";
 
 pub struct Seaweed {
     pub endpoint: String,
-    _process: Child,
+    process: Child,
     directory: TempDir,
+}
+
+impl Drop for Seaweed {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let log = std::fs::read(self.directory.path().join(LOG_NAME)).unwrap_or_default();
+            let tail = String::from_utf8_lossy(&log[log.len().saturating_sub(4096)..]);
+            eprintln!("--- log of weed, with exit status {:?} ---\n{tail}", self.process.try_wait());
+        }
+    }
 }
 
 impl Seaweed {
@@ -42,15 +53,21 @@ impl Seaweed {
             command.arg(format!("-{service}.port={}", pair[0].port()));
             command.arg(format!("-{service}.port.grpc={}", pair[1].port()));
         }
-        command.current_dir(&directory).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true);
+        let log = std::fs::File::create(directory.path().join(LOG_NAME)).unwrap();
+        command.current_dir(&directory).stdout(Stdio::null()).stderr(log).kill_on_drop(true);
         let process = command.spawn().inspect_err(|error| {
             assert!(std::env::var_os("CBB_REQUIRE_ALL_CHECKS").is_none(), "cannot start weed: {error}");
             eprintln!("skipped: cannot start weed, which scripts/test installs: {error}");
         });
-        let store = Self { endpoint: format!("http://{}", addresses[0]), _process: process.ok()?, directory };
+        let store = Self { endpoint: format!("http://{}", addresses[0]), process: process.ok()?, directory };
 
         let header = format!("x-amz-bucket-object-lock-enabled:{is_locked}");
-        wait_until("the bucket exists", async || store.send_request("", &["-X", "PUT", "-H", &header]).await).await;
+        // A request that fails can still create the bucket, and each further one then fails too.
+        let create_bucket = async || {
+            store.send_request("", &["-X", "PUT", "-H", &header]).await;
+            store.send_request("", &["--head"]).await
+        };
+        wait_until("the bucket exists", create_bucket).await;
         if is_locked {
             let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
                 <DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention>\

@@ -97,12 +97,12 @@ async fn cursor_reveals_a_rollback_that_the_cluster_cannot_see() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stream reports no gap for a recorder_loss finding")]
-async fn known_issue_cursor_from_before_a_snapshot_omits_a_loss_that_only_a_robot_reveals() {
-    let cluster = start_with_robots(NO_ARCHIVE, &["door"]).await;
+async fn cursor_from_before_a_snapshot_reports_a_loss_that_only_a_robot_reveals() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
     record_event(&cluster, "door", json!({"type": "first"})).await;
     RunningTail::start(&cluster, "cursor", "").await.kill().await;
     restart_nodes(&cluster, save_snapshot).await;
+    let start = Timestamp::now();
     record_event(&cluster, "door", json!({"type": "lost"})).await;
     restart_nodes(&cluster, restore_snapshot).await;
     // Without this file, the robot presents no later control state, as after a rollback of only events.
@@ -113,9 +113,13 @@ async fn known_issue_cursor_from_before_a_snapshot_omits_a_loss_that_only_a_robo
         list_field(&findings["findings"], "kind").contains(&"recorder_loss").then_some(())
     })
     .await;
-    let (types, status, _) = resume_tail(&cluster, "--type lost").await;
-    assert!(status == 0 || status == 3, "cbb tail exited {status}");
-    assert!(status == 3 || !types.is_empty(), "the stream reports no gap for a recorder_loss finding");
+    let (types, status, stderr) = resume_tail(&cluster, "--type lost").await;
+    assert_eq!((types, status), (vec![], 3));
+    assert!(stderr.contains("before it logged them: robot door, sequences"), "{stderr}");
+    // The cursor has passed the gap, and a reader of another robot has none.
+    run_tail(&cluster, "--cursor-file copy.cursor").await.assert_success();
+    assert_eq!(resume_tail(&cluster, "--robot cart").await, (vec![], 0, "".into()));
+    assert_eq!(run_tail(&cluster, &format!("--type lost --from {start}")).await.status, 3);
 }
 
 #[tokio::test]

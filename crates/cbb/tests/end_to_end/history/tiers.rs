@@ -63,7 +63,7 @@ async fn context_is_the_same_in_the_archive_within_and_beyond_its_budget() {
     let selections = [middle, end].map(|to| format!("--site plant --robot cart --from {start} --to {to}"));
     let selections = [&selections[0], &selections[1], &format!("{} --type stop", selections[1])];
     let run_queries = async || {
-        let mut answers = futures::future::join_all(selections.map(|it| run_query(&cluster, it))).await;
+        let mut answers = futures::future::join_all(selections.map(|selection| run_query(&cluster, selection))).await;
         answers.iter_mut().for_each(|answer| answer["registry_version"] = Value::Null);
         answers
     };

@@ -72,11 +72,14 @@ async fn retired_robot_is_named_after_the_expiry_of_its_shorter_branch() {
     wait_for_anchor().await;
     agent.finish().await;
     advance_clocks(&cluster, 80).await;
-    expire_old_entries(&cluster).await;
+    // The rule is past its grace period, so the scheduled pass can delete the entries before this one.
+    cluster.run("retention apply").await.assert_success();
     let selection = format!("--site plant --from {start} --to {end}");
     let search = cluster.run(&format!("search {selection} --type tow --format json")).await.parse_json();
+    assert_eq!(search["events"], json!([]));
     assert_eq!(list_field(&search["possibly_incomplete"], "robot"), ["cart"]);
     for answer in [run_query(&cluster, &selection).await, export_and_verify(&cluster, &selection).await] {
+        assert!(list_reasons(&answer).contains(&"cart expired".into()), "{}", answer["incomplete"]);
         let ends = list_field(&answer["incomplete"], "to").into_iter().map(|time| time.parse().unwrap());
         assert_eq!(ends.max(), Some(end), "{}", answer["incomplete"]);
     }

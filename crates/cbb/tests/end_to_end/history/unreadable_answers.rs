@@ -36,7 +36,7 @@ async fn archive_outage_gives_no_pending_citation_and_no_silently_shorter_search
     archive_everything(&cluster).await;
     let start = Timestamp::now();
     let events =
-        Vec::from_iter(causes.iter().step_by(200).map(|it| json!({"type": "stop", "citations": [it["token"]]})));
+        Vec::from_iter(causes.iter().step_by(200).map(|cause| json!({"type": "stop", "citations": [cause["token"]]})));
     for event in &events {
         cart.send_request(event).await;
     }

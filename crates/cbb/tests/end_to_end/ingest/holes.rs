@@ -11,7 +11,8 @@ async fn wait_for_declaration(cluster: &TestCluster, should_exist: bool) {
     let directory = cluster.nodes.get_node_data_directory(0).join("quarantine");
     wait_until(&format!("the existence of a declaration is {should_exist}"), async || {
         let mut files = std::fs::read_dir(&directory).ok()?.flatten();
-        (files.any(|file| file.path().extension().is_some_and(|it| it == "holdings")) == should_exist).then_some(())
+        (files.any(|file| file.path().extension().is_some_and(|extension| extension == "holdings")) == should_exist)
+            .then_some(())
     })
     .await;
 }
@@ -63,7 +64,8 @@ async fn site_budget_withholds_credit_and_keeps_answering() {
     let payload = Vec::from_iter((0..1000_u32).flat_map(|index| cbb_crypto::sha256(&[&index.to_le_bytes()]).0));
     (0..2).for_each(|_| robot.record("scan", &payload, |_| {}));
     let mut connection = robot.connect_lane(0, Lane::Backlog).await;
-    connection.wait_for_credit(|window_bytes| window_bytes == 1).await;
+    // The only node with a backlog connection gets the whole budget.
+    connection.wait_for_credit(|window_bytes| window_bytes == 3).await;
     for sequence in [3, 4] {
         let message = cbb_protocol::robot::RobotMessage::Segment { is_expedited: false };
         connection.send_message(&message, Some(robot.build_segment(sequence, sequence))).await;
@@ -73,7 +75,7 @@ async fn site_budget_withholds_credit_and_keeps_answering() {
         assert!(matches!(connection.read_answer().await, NodeMessage::Saved { .. }));
     }
     cluster.run("site update plant --backlog-bytes-per-second 3000000").await.assert_success();
-    connection.wait_for_credit(|window_bytes| window_bytes > 1).await;
+    connection.wait_for_credit(|window_bytes| window_bytes > 3).await;
 }
 
 #[tokio::test]

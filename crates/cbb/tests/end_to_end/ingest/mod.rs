@@ -316,7 +316,8 @@ async fn reports_a_revocation_once_whichever_segment_each_node_sees_first() {
     robot.record_events(3, "a");
     cluster.run("robot revoke cart").await.assert_success();
     let mut connections = futures::future::join_all((0..3).map(|index| robot.connect(index))).await;
-    let uploads = connections.iter_mut().zip(3..).map(|(it, first)| it.upload(robot.build_segment(first, first)));
+    let uploads =
+        connections.iter_mut().zip(3..).map(|(connection, first)| connection.upload(robot.build_segment(first, first)));
     futures::future::try_join_all(uploads).await.unwrap();
     wait_for_findings(&cluster, &["after_revocation"]).await;
 }
@@ -354,9 +355,9 @@ async fn reports_an_unknown_key_without_naming_a_robot() {
 
 #[tokio::test]
 async fn refuses_a_segment_of_another_robots_chain() {
-    let (cluster, mut victim) = start_robot("").await;
-    victim.record_events(3, "a");
-    victim.key = RawRobot::enroll(&cluster, "intruder").await.key;
-    assert_invalid(victim.connect(0).await.upload(victim.build_segment(BOOT, 5)).await, "belongs to another robot");
+    let (cluster, mut target) = start_robot("").await;
+    target.record_events(3, "a");
+    target.key = RawRobot::enroll(&cluster, "intruder").await.key;
+    assert_invalid(target.connect(0).await.upload(target.build_segment(BOOT, 5)).await, "belongs to another robot");
     assert_eq!(wait_for_findings(&cluster, &["invalid_segment"]).await[0]["robot"], "intruder");
 }

@@ -116,7 +116,8 @@ impl RawRobot {
         self.entries[first as usize - 1..last as usize].iter().for_each(|entry| builder.push_entry(&entry.as_entry()));
         let RawEntry { header, hash, .. } = self.entries[last as usize - 1];
         let boot_entries = self.entries[FIRST_EVENT as usize - 2..].iter().map(|entry| entry.header);
-        let boot_start = boot_entries.take_while(|it| it.sequence <= last).find(|it| it.boot == header.boot).unwrap();
+        let boot_start =
+            boot_entries.take_while(|entry| entry.sequence <= last).find(|entry| entry.boot == header.boot).unwrap();
         let seal = SealBody {
             chain: self.chain,
             sequence: last,
@@ -216,10 +217,21 @@ impl Connection {
         }
     }
 
+    /// Skips all messages up to the request to upload a window first, and returns that window.
+    pub async fn read_prioritized_window(&mut self) -> cbb_format::TimeInterval {
+        loop {
+            if let NodeMessage::Prioritize { window } = self.reader.read_frame().await.unwrap().decode().unwrap() {
+                return window;
+            }
+        }
+    }
+
     /// Sends all of `segments` at once, and again those that are refused, until each is saved.
     pub async fn upload_all(&mut self, segments: &[Bytes]) {
-        let mut unsaved: std::collections::BTreeMap<u64, &Bytes> =
-            segments.iter().map(|it| (Segment::parse(it.clone()).unwrap().sequences.first, it)).collect();
+        let mut unsaved: std::collections::BTreeMap<u64, &Bytes> = segments
+            .iter()
+            .map(|segment| (Segment::parse(segment.clone()).unwrap().sequences.first, segment))
+            .collect();
         while !unsaved.is_empty() {
             for &segment in unsaved.values() {
                 self.send_message(&RobotMessage::Segment { is_expedited: true }, Some(segment.clone())).await;

@@ -85,9 +85,9 @@ async fn names_a_type_that_no_event_has() {
     record_event(&cluster, "cart", json!({"type": "brake"})).await;
     let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
     cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
-    let commands =
-        ["query", "query --format csv", "search", "export --output typed.cbb"].map(|it| format!("{it} {selection}"));
-    for command in commands.into_iter().chain(["query", "search"].map(|it| format!("{it} {OFFLINE}"))) {
+    let commands = ["query", "query --format csv", "search", "export --output typed.cbb"]
+        .map(|command| format!("{command} {selection}"));
+    for command in commands.into_iter().chain(["query", "search"].map(|command| format!("{command} {OFFLINE}"))) {
         let output = cluster.run(&format!("{command} --type brkae")).await.assert_success();
         assert!(output.stderr.contains("No stored event has this type: brkae."), "{command}: {}", output.stderr);
     }
@@ -137,8 +137,10 @@ async fn looks_up_the_citations_of_undated_entries_that_all_context_adds() {
     record_with(&cluster, "forklift", "", &[]).await;
 
     let answer = run_query(&cluster, &format!("{window} --robot cart --robot forklift --all-context")).await;
-    let citations = answer["events"].as_array().unwrap().iter().flat_map(|it| it["citations"].as_array().unwrap());
-    let statuses = std::collections::BTreeSet::from_iter(citations.map(|it| it["status"].as_str().unwrap()));
+    let citations =
+        answer["events"].as_array().unwrap().iter().flat_map(|event| event["citations"].as_array().unwrap());
+    let statuses =
+        std::collections::BTreeSet::from_iter(citations.map(|citation| citation["status"].as_str().unwrap()));
     assert!(statuses.contains("resolved") && !statuses.contains("pending"), "{statuses:?}");
 }
 

@@ -67,7 +67,10 @@ async fn state_is_unknown_after_a_crash_until_it_is_stated_again() {
         assert_eq!(answer["last_poses"], json!([]));
         assert_eq!(list_field(&answer["findings"], "kind"), ["retained_unconfirmed"; 2]);
         let events = crate::robot_session::list_events(&answer);
-        assert_eq!(Vec::from_iter(events.iter().map(|it| [&it["type"], &it["zone"]])), [["collision", "aisle"]]);
+        assert_eq!(
+            Vec::from_iter(events.iter().map(|event| [&event["type"], &event["zone"]])),
+            [["collision", "aisle"]]
+        );
     }
 }
 

@@ -116,8 +116,9 @@ async fn folds_routine_events_and_lists_the_causes_behind_them() {
     let robots = ["door", "forklift", "cart"];
     let cluster = start_with_robots("", &robots).await;
     let start = Timestamp::now();
-    let create_routine =
-        |count: usize| ["odometry", "imu"].into_iter().cycle().take(count).map(|it| json!({"type": it}));
+    let create_routine = |count: usize| {
+        ["odometry", "imu"].into_iter().cycle().take(count).map(|event_type| json!({"type": event_type}))
+    };
     let open = record_event(&cluster, "door", json!({"type": "open"})).await;
     let mut events = vec![json!({"type": "horn"})];
     events.extend(create_routine(200).chain([json!({"type": "reverse", "citations": [open["token"]]})]));
@@ -185,7 +186,7 @@ async fn gives_each_resolved_citation_the_bounds_of_its_delay() {
         let events = explain(&cluster, &format!("{brake} {source}")).await["events"].take();
         let ([min_ns, max_ns], citations) = (compute_bounds(&events), events[1]["citations"].as_array().unwrap());
         assert!(min_ns <= longest.as_nanos() && max_ns >= shortest.as_nanos(), "{events}");
-        let list_bounds = |it: &Value| json!([it["status"], it["delay_min_ns"], it["delay_max_ns"]]);
+        let list_bounds = |value: &Value| json!([value["status"], value["delay_min_ns"], value["delay_max_ns"]]);
         let expected = [json!(["resolved", min_ns, max_ns]), json!(["pending", null, null])];
         assert_eq!(Vec::from_iter(citations.iter().map(list_bounds)), expected);
         let table = cluster.run(&format!("explain {brake} {source}")).await.assert_success().stdout;

@@ -14,7 +14,7 @@ async fn finds_saved_causes_behind_and_beside_pending_citations() {
     let cluster = start_with_robots("", &["cart", "forklift"]).await;
     let stop = record_event(&cluster, "forklift", json!({"type": "stop", "urgent": true})).await;
     let unsent = record_with(&cluster, "forklift", "--offline", &vec![json!({"type": "pose"}); 20]).await;
-    let cite = |tokens: &[&Value]| json!({"type": "receive", "citations": Vec::from_iter(tokens.iter().map(|it| &it["token"]))});
+    let cite = |tokens: &[&Value]| json!({"type": "receive", "citations": Vec::from_iter(tokens.iter().map(|token| &token["token"]))});
     let mut events = vec![cite(&[&stop, &unsent[0]])];
     events.extend(unsent.iter().map(|receipt| cite(&[receipt])).chain([json!({"type": "collision"})]));
     let collision = format!("cart:{}", record_with(&cluster, "cart", "", &events).await.pop().unwrap()["sequence"]);

@@ -1,8 +1,7 @@
 //! Commands whose node fails in the middle of its response.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use cbb_api::ClientConfig;
 use tokio::io::AsyncReadExt;
@@ -15,19 +14,29 @@ use crate::robot_session::{list_events, run_query};
 const EVENT_COUNT: usize = 200;
 const MAX_RESPONSE_BYTES: u64 = 2 << 20;
 
-/// Forwards the connections of `listener` to `target`, closes each after [`MAX_RESPONSE_BYTES`], and counts those.
-async fn run_truncating_proxy(listener: TcpListener, target: SocketAddr, truncation_count: Arc<AtomicUsize>) {
+/// The address of the node that fails during the present command.
+type FailingNode = Arc<Mutex<Option<SocketAddr>>>;
+
+/// Forwards the connections of `listener` to `target`. The first node that sends [`MAX_RESPONSE_BYTES`] on a connection
+/// becomes `failing_node`, and its connections end there. So it does not matter which node a hedging client chooses.
+async fn run_truncating_proxy(listener: TcpListener, target: SocketAddr, failing_node: FailingNode) {
     while let Ok((mut client, _)) = listener.accept().await {
-        let truncation_count = truncation_count.clone();
+        let failing_node = failing_node.clone();
         tokio::spawn(async move {
             let mut node = TcpStream::connect(target).await.unwrap();
             let ((mut requests, mut to_client), (responses, mut to_node)) = (client.split(), node.split());
-            let mut responses = responses.take(MAX_RESPONSE_BYTES);
+            let forward_responses = async {
+                let mut responses = responses.take(MAX_RESPONSE_BYTES);
+                tokio::io::copy(&mut responses, &mut to_client).await?;
+                if responses.limit() == 0 && *failing_node.lock().unwrap().get_or_insert(target) != target {
+                    tokio::io::copy(responses.get_mut(), &mut to_client).await?;
+                }
+                std::io::Result::Ok(())
+            };
             tokio::select! {
                 _ = tokio::io::copy(&mut requests, &mut to_node) => {}
-                _ = tokio::io::copy(&mut responses, &mut to_client) => {}
+                _ = forward_responses => {}
             }
-            truncation_count.fetch_add((responses.limit() == 0).into(), Ordering::Relaxed);
         });
     }
 }
@@ -38,15 +47,18 @@ async fn commands_continue_on_another_node_after_a_truncated_response() {
     record_scans(&cluster, EVENT_COUNT, 64 << 10).await;
     let last_sequence = &record_event(&cluster, "cart", serde_json::json!({"type": "stop"})).await["sequence"];
     let selection = close_window(&cluster, start, &["cart"]).await;
-    let (listener, truncation_count) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicUsize>::default());
+    let failing_node = FailingNode::default();
     let mut config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
-    let target = std::mem::replace(&mut config.endpoints[0], format!("https://{}", listener.local_addr().unwrap()));
+    for endpoint in &mut config.endpoints {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let target = std::mem::replace(endpoint, format!("https://{}", listener.local_addr().unwrap()));
+        let target = target.trim_start_matches("https://").parse().unwrap();
+        tokio::spawn(run_truncating_proxy(listener, target, failing_node.clone()));
+    }
     cbb_api::write_secret_file(&cluster.get_path("proxy.toml"), config.to_toml().as_bytes()).unwrap();
-    let target = target.trim_start_matches("https://").parse().unwrap();
-    tokio::spawn(run_truncating_proxy(listener, target, truncation_count.clone()));
     let run_truncated = async |command_line: String| {
         let output = cluster.run(&format!("{command_line} --config proxy.toml")).await.assert_success();
-        assert_ne!(truncation_count.swap(0, Ordering::Relaxed), 0, "{command_line}");
+        assert_ne!(failing_node.lock().unwrap().take(), None, "{command_line}");
         output.stdout
     };
     let count_scans = |answer: &Value| list_events(answer).iter().filter(|event| event["type"] == "scan").count();

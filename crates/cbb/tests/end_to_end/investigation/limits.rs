@@ -128,7 +128,9 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
     assert!(rows.iter().enumerate().all(|(position, row)| row[0] == position.to_string()));
     assert_has_all_events(rows.iter().map(|row| row[4].parse().unwrap()).collect());
     let file = read_file("mcap").await;
-    let messages = Vec::from_iter(mcap::MessageStream::new(&file).unwrap().map(Result::unwrap));
+    let mut messages = Vec::from_iter(mcap::MessageStream::new(&file).unwrap().map(Result::unwrap));
+    assert!(messages.is_sorted_by_key(|message| message.log_time));
+    messages.retain(|message| !message.channel.metadata.contains_key("cbb.derived"));
     assert!(messages.is_sorted_by(|left, right| left.log_time < right.log_time));
     assert_has_all_events(messages.iter().map(|message| message.sequence.into()).collect());
     let trace: Value = serde_json::from_slice(&read_file("perfetto").await).unwrap();
@@ -139,7 +141,7 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
     read_file("parquet").await;
     let file = parquet::file::reader::SerializedFileReader::try_from(cluster.get_path("events.parquet").as_path());
     let rows = Vec::from_iter(
-        file.unwrap().into_iter().map(|row| [0, 4].map(|it| row.as_ref().unwrap().get_ulong(it).unwrap())),
+        file.unwrap().into_iter().map(|row| [0, 4].map(|index| row.as_ref().unwrap().get_ulong(index).unwrap())),
     );
     assert!(rows.iter().map(|row| row[0]).eq(0..events.len() as u64));
     assert_has_all_events(rows.iter().map(|row| row[1]).collect());
@@ -389,7 +391,7 @@ async fn says_when_it_omits_retained_entries_that_are_in_force() {
     let mut connection = robot.connect(0).await;
     connection.upload(robot.genesis_segment.clone()).await.unwrap();
     let segments =
-        Vec::from_iter((FIRST_EVENT - 1..FIRST_EVENT + RETAINED_COUNT).map(|it| robot.build_segment(it, it)));
+        Vec::from_iter((FIRST_EVENT - 1..FIRST_EVENT + RETAINED_COUNT).map(|count| robot.build_segment(count, count)));
     for batch in segments.chunks(128) {
         connection.upload_all(batch).await;
     }
@@ -403,7 +405,8 @@ async fn says_when_it_omits_retained_entries_that_are_in_force() {
     let findings = answer["findings"].as_array().unwrap();
     let finding =
         findings.iter().find(|finding| finding["kind"] == "retained_limit").expect("a retained_limit finding");
-    let listed = Vec::from_iter(answer["events"].as_array().unwrap().iter().map(|it| it["sequence"].as_u64().unwrap()));
+    let listed =
+        Vec::from_iter(answer["events"].as_array().unwrap().iter().map(|event| event["sequence"].as_u64().unwrap()));
     let expected = Vec::from_iter(finding["last_sequence"].as_u64().unwrap() + 1..FIRST_EVENT + RETAINED_COUNT);
     assert!(expected.len() >= 4096 && listed.ends_with(&expected), "{finding}");
     assert!(listed.len() < RETAINED_COUNT as usize);

@@ -14,6 +14,7 @@ pub mod moves;
 mod parts;
 mod query;
 mod replicas;
+pub mod scan;
 mod search;
 mod search_agreement;
 mod search_prefix;

@@ -310,8 +310,9 @@ async fn scoped_bundle_lacks_the_last_zone_of_the_previous_site() {
     let start = Timestamp::now();
     record_event(&cluster, "cart", json!({"type": "collision"})).await;
     let zones = list_zones(&close_window(&cluster, start, &["cart"]).await).await;
-    let entries =
-        list_bundle_entries(&cluster, |it| format!("{:03} {} {:?}", it.sequence(), it.event_type(), it.zone()));
+    let entries = list_bundle_entries(&cluster, |entry| {
+        format!("{:03} {} {:?}", entry.sequence(), entry.event_type(), entry.zone())
+    });
     assert!(zones.contains("dock-7") && !zones.contains("yard-cell"), "{entries:#?}");
     assert_eq!(run_query(&cluster, OFFLINE).await["covered"], json!(["cart"]));
 }

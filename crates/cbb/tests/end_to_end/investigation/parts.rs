@@ -207,7 +207,8 @@ async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUs
         }
         let request = build_plan_request(uri.path(), &()).with_body("application/json", body);
         let response = client.send_request(&request).await.unwrap();
-        let take_cut = || remaining_cuts.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1));
+        let take_cut =
+            || remaining_cuts.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1));
         if uri.path() != PART_PATH || take_cut().is_err() {
             return Ok(Body::from_stream(response.into_stream()));
         }
@@ -247,14 +248,14 @@ async fn export_resumes_when_a_replica_is_unreachable_late_paused_or_killed() {
     for is_killed in [false, true] {
         // The victim fails after the plan has given it parts.
         let plan = client.fetch_bytes(&build_plan_request(EXPORT_PLAN_PATH, &request)).await.unwrap();
-        let victim = 1;
+        let target = 1;
         match is_killed {
-            true => cluster.nodes.kill_node(victim).await.unwrap(),
-            false => cluster.nodes.pause_node(victim).unwrap(),
+            true => cluster.nodes.kill_node(target).await.unwrap(),
+            false => cluster.nodes.pause_node(target).unwrap(),
         }
         assert!(list_payloads(&cluster, crate::http::fetch_planned_bundle(&cluster, plan, &request).await) == expected);
         if !is_killed {
-            cluster.nodes.resume_node(victim).unwrap();
+            cluster.nodes.resume_node(target).unwrap();
         }
     }
 }
@@ -343,7 +344,7 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
     let mut entries = entries.as_array().unwrap().clone();
     for (to, is_answered) in attempts.lock().unwrap().iter() {
         let is_match =
-            |it: &mut serde_json::Value| it["action"] == "export" && it["details"]["selection"]["to"] == **to;
+            |value: &mut serde_json::Value| value["action"] == "export" && value["details"]["selection"]["to"] == **to;
         // A busy node can refuse an attempt before or after its entry.
         let entry_count = entries.extract_if(.., is_match).count();
         assert!(entry_count == 1 || (entry_count == 0 && !is_answered), "to={to} entry_count={entry_count}");

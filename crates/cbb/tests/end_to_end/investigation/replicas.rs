@@ -208,7 +208,8 @@ async fn robot_is_covered_if_the_replica_that_is_read_has_later_receipts_than_th
     let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await;
     // The index lookup of one of two robots is left to another replica.
     let mut robots = [RawRobot::enroll(&cluster, "cart").await, RawRobot::enroll(&cluster, "tug").await];
-    let list_segments = |robot: &RawRobot, last| Vec::from_iter((2..=last).map(|it| robot.build_segment(it, it)));
+    let list_segments =
+        |robot: &RawRobot, last| Vec::from_iter((2..=last).map(|sequence| robot.build_segment(sequence, sequence)));
     let mut connections = Vec::new();
     for robot in &mut robots {
         robot.record_events(EVENT_COUNT as usize, "");
@@ -250,7 +251,8 @@ async fn robot_is_covered_if_the_replica_that_is_read_has_later_receipts_than_th
     for robot in &mut robots {
         let mut connection = robot.connect(1).await;
         let min_time = time.as_nanosecond() as i64 + cbb_format::NANOSECONDS_PER_SECOND;
-        let fetch_anchor = async || connection.fetch_anchor(0).await.filter(|it| it.node_time.earliest > min_time);
+        let fetch_anchor =
+            async || connection.fetch_anchor(0).await.filter(|anchor| anchor.node_time.earliest > min_time);
         let anchor = SystemEvent::Anchor(wait_until("an anchor is after the window", fetch_anchor).await);
         let boot = SystemEvent::Boot { last_sealed_sequence: EVENT_COUNT + 3 };
         for (event, boot) in [(SystemEvent::Shutdown, 1), (boot, 2), (anchor, 2)] {
@@ -263,7 +265,8 @@ async fn robot_is_covered_if_the_replica_that_is_read_has_later_receipts_than_th
     cluster.nodes.start_node(0).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     for index in 0..3 {
-        let query = async || query_node(index, time, time).await.filter(|it| it["fork_absence_confirmed"] == true);
+        let query =
+            async || query_node(index, time, time).await.filter(|answer| answer["fork_absence_confirmed"] == true);
         let answer = wait_until("a quorum answers", query).await;
         assert_eq!(answer["incomplete"], json!([]), "index={index}");
     }

@@ -19,10 +19,18 @@ fn list_search_reasons(found: &Value) -> Vec<String> {
     reasons
 }
 
-/// Returns the number of listed matches, and the count.
+/// Returns the number of listed matches, and the count. A scan must have the listed matches.
 async fn count_matches(cluster: &TestCluster, options: &str) -> [usize; 2] {
     let listed = run_search(cluster, &format!("{options} --limit 10000")).await;
     let counted = run_search(cluster, &format!("{options} --count")).await;
+    let range = if options.contains("--to") {
+        String::new()
+    } else {
+        format!("--from 2020-01-01T00:00:00Z --to {}", Timestamp::now())
+    };
+    let rows = Value::from(scan::run_scan(cluster, &format!("{options} {range}")).await.0);
+    let [scanned, expected] = [&rows, &listed["events"]].map(|events| BTreeSet::from_iter(list_field(events, "hash")));
+    assert_eq!((rows.as_array().unwrap().len(), scanned), (expected.len(), expected), "{options}");
     [listed["events"].as_array().unwrap().len(), counted["total_count"].as_u64().unwrap() as usize]
 }
 
@@ -257,7 +265,11 @@ async fn search_gives_a_revoked_entry_the_interval_of_the_query() {
         robot.record_events(4, "");
     }
     cluster.run("robot revoke cart").await.assert_success();
-    robot.connect(0).await.upload_all(&Vec::from_iter((4..=15).map(|it| robot.build_segment(it, it)))).await;
+    robot
+        .connect(0)
+        .await
+        .upload_all(&Vec::from_iter((4..=15).map(|sequence| robot.build_segment(sequence, sequence))))
+        .await;
 
     let window = format!("--site plant --from {start} --to {}", Timestamp::now());
     let (answer, found) = (run_query(&cluster, &window).await, run_search(&cluster, "--type brake").await);

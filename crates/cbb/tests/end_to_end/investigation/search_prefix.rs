@@ -124,8 +124,9 @@ impl SharedAnchor {
         robot.clone().record("", b"", |header| reply_monotonic_time = header.monotonic_time + 5_000_000_000);
         let mut wait_for_anchor = async |time: i64| {
             let request_time = reply_monotonic_time - 100_000_000;
-            let fetch_anchor =
-                async || connection.fetch_anchor(request_time).await.filter(|it| it.beacon.issued.earliest > time);
+            let fetch_anchor = async || {
+                connection.fetch_anchor(request_time).await.filter(|anchor| anchor.beacon.issued.earliest > time)
+            };
             wait_until("a beacon is late enough", fetch_anchor).await
         };
         let anchor = wait_for_anchor(time.as_nanosecond().try_into().unwrap()).await;
@@ -143,7 +144,7 @@ impl SharedAnchor {
     /// Records the anchor after the `event_count` events of `robot`, and saves them.
     async fn upload_boot(&self, robot: &mut RawRobot, event_count: u64) {
         let anchor = SystemEvent::Anchor(self.0);
-        robot.record(anchor.get_type(), &anchor.encode(), |it| it.monotonic_time = self.0.reply_monotonic_time);
+        robot.record(anchor.get_type(), &anchor.encode(), |header| header.monotonic_time = self.0.reply_monotonic_time);
         upload_ranges(robot, &[(2, FIRST_EVENT + event_count)]).await;
     }
 }

@@ -60,11 +60,13 @@ async fn retries_a_query_for_which_stalled_readers_leave_no_memory() {
 async fn answers_a_zone_query_and_a_search_on_a_map_of_concentric_lanes() {
     let create_ring = |radius: f64| {
         let angles = (0..500).map(|index| std::f64::consts::TAU * f64::from(index) / 500.0);
-        Vec::from_iter(angles.map(|angle| [angle.cos(), angle.sin()].map(|it| (radius * it * 1e3).round() / 1e3)))
+        Vec::from_iter(
+            angles.map(|angle| [angle.cos(), angle.sin()].map(|factor| (radius * factor * 1e3).round() / 1e3)),
+        )
     };
     let features = Vec::from_iter((0..200).map(|index| {
         let geometry =
-            json!({"type": "Polygon", "coordinates": ([11.0, 10.1].map(|it| create_ring(it + f64::from(index))))});
+            json!({"type": "Polygon", "coordinates": ([11.0, 10.1].map(|size| create_ring(size + f64::from(index))))});
         json!({"type": "Feature", "properties": {"zone": format!("lane-{index}")}, "geometry": geometry})
     }));
     let cluster = start_with_robots("", &["cart", "tug"]).await;
@@ -95,7 +97,9 @@ async fn exports_a_chain_with_thousands_of_holes() {
     let mut connection = robot.connect(0).await;
     connection.upload(robot.genesis_segment.clone()).await.unwrap();
     connection.upload(robot.build_segment(FIRST_EVENT - 1, FIRST_EVENT - 1)).await.unwrap();
-    let segments = Vec::from_iter((FIRST_EVENT..).step_by(2).take(RUN_COUNT).map(|it| robot.build_segment(it, it)));
+    let segments = Vec::from_iter(
+        (FIRST_EVENT..).step_by(2).take(RUN_COUNT).map(|sequence| robot.build_segment(sequence, sequence)),
+    );
     for batch in segments.chunks(128) {
         connection.upload_all(batch).await;
     }

@@ -8,18 +8,18 @@ use crate::http::{create_http_client, get_loopback_address, read_administrator_t
 
 #[tokio::test]
 async fn node_that_cannot_save_what_it_lists_marks_its_response_as_degraded() {
-    let cluster = start_with_robots("fault_injection_file = 'faults.json'", &["cart"]).await;
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &["cart"]).await;
     let leader = crate::monitoring::find_leader_index(&cluster).await;
     let [faulty, follower] = [1, 2].map(|offset| (leader + offset) % 3);
-    for (index, peer, available_bytes) in [(faulty, follower, Some(100 << 20)), (follower, faulty, None)] {
-        let cuts = json!({cluster.nodes.get_node_config(peer).listen_address.to_string(): "silent"});
-        let faults = NodeFaults { cuts: serde_json::from_value(cuts).unwrap(), available_bytes, ..Default::default() };
-        faults.write_file(&cluster.nodes.get_node_config_path(index).with_file_name("faults.json")).unwrap();
-    }
+    let faults = NodeFaults { available_bytes: Some(100 << 20), ..Default::default() };
+    crate::node_faults::set_faults(&cluster, faulty, faults);
+    crate::node_faults::wait_for_problem(&cluster, faulty, "full").await;
     let start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "brake"})).await;
+    // While the follower runs, the leader can confirm the event with it.
+    cluster.nodes.kill_node(follower).await.unwrap();
     let url = format!("http://{}/v1/query", get_loopback_address(&cluster, faulty));
     let headers = crate::harness::wait_until("the faulty node lists an event that it cannot save", async || {
-        record_event(&cluster, "cart", json!({"type": "brake"})).await;
         let body = json!({"selection": {"site": "plant", "from": start, "to": Timestamp::now()}});
         let request = create_http_client().post(&url).bearer_auth(read_administrator_token(&cluster));
         let response = request.header("content-type", "application/json").body(body.to_string()).send().await.unwrap();

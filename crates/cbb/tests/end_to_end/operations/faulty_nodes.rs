@@ -88,7 +88,7 @@ async fn full_replicas_are_drained_to_nodes_that_can_write() {
         let new_index = cluster.nodes.add_node().await.unwrap();
         let change = json!({"node": format!("node-{}", index + 1), "action": "drain"});
         cluster.nodes.client().post_json::<Value>("/v1/nodes/membership", &change).await.unwrap();
-        let has_moved = async || Some(list_replica_indexes(&cluster).await).filter(|it| !it.contains(&index));
+        let has_moved = async || Some(list_replica_indexes(&cluster).await).filter(|indexes| !indexes.contains(&index));
         assert!(wait_until("the replica has moved", has_moved).await.contains(&new_index));
     }
     for index in &replicas[..2] {

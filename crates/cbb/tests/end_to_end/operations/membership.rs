@@ -74,7 +74,8 @@ async fn drain_moves_the_audit_log_to_the_remaining_nodes() {
     }
     let list_entries = async || cluster.run("audit --format json").await.parse_json()["entries"].take();
     let entries = wait_until("every audit entry is committed", async || {
-        Some(list_entries().await).filter(|it| it.as_array().unwrap().iter().all(|entry| entry["committed"] == true))
+        Some(list_entries().await)
+            .filter(|entries| entries.as_array().unwrap().iter().all(|entry| entry["committed"] == true))
     })
     .await;
     for option in ["--no-wait", "--timeout 2m"] {
@@ -84,7 +85,8 @@ async fn drain_moves_the_audit_log_to_the_remaining_nodes() {
     }
     for chain in list_field(&entries, "chain") {
         let get_path = |index| cluster.nodes.get_node_data_directory(index).join(format!("audit/{chain}.log"));
-        let copy_count = (3..6).filter(|index| get_path(*index).metadata().is_ok_and(|it| it.len() > 0)).count();
+        let copy_count =
+            (3..6).filter(|index| get_path(*index).metadata().is_ok_and(|metadata| metadata.len() > 0)).count();
         assert!(copy_count >= 2, "chain={chain} copy_count={copy_count}");
     }
     for id in 1..=3 {

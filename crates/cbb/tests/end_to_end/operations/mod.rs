@@ -1,6 +1,7 @@
 //! Changes of membership, restarts, key rotation and restores, while robots record and users query.
 
 pub mod backup;
+mod deployment;
 mod faulty_nodes;
 mod membership;
 mod removal;

@@ -111,13 +111,8 @@ async fn export_of_an_open_window_without_entries_verifies() {
     assert_eq!(list_field(&export_once(&cluster, OPEN_SELECTION).await["incomplete"], "robot"), ["cart"]);
 }
 
-#[tokio::test]
-async fn window_before_a_backdated_enrolment_is_exported_during_a_witness_outage() {
-    let cluster = TestCluster::start().await;
-    let mut witness = start_witness(&cluster, "insurer").await;
-    enroll_robot(&cluster, "cart").await;
-    let (start, selection) = (Timestamp::now(), select_since(Timestamp::now()));
-    export_once(&cluster, &selection).await;
+/// Enrols the robot `late`, in service from `start`.
+async fn enroll_backdated_robot(cluster: &TestCluster, start: Timestamp) {
     let robot = NewRobot {
         name: "late".into(),
         site: "plant".into(),
@@ -127,10 +122,37 @@ async fn window_before_a_backdated_enrolment_is_exported_during_a_witness_outage
     };
     let request = cbb_api::Request::post("/v1/robots", &EnrollRobots { robots: vec![robot], replace: false });
     cluster.nodes.client().fetch_bytes(&request).await.unwrap();
+}
+
+#[tokio::test]
+async fn window_before_a_backdated_enrolment_is_exported_during_a_witness_outage() {
+    let cluster = TestCluster::start().await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let (start, selection) = (Timestamp::now(), select_since(Timestamp::now()));
+    export_once(&cluster, &selection).await;
+    enroll_backdated_robot(&cluster, start).await;
     export_once(&cluster, &selection).await;
 
     witness.kill().await.unwrap();
     assert_eq!(list_field(&export_once(&cluster, &selection).await["incomplete"], "robot"), ["cart", "late"]);
+}
+
+#[tokio::test]
+async fn export_is_unwitnessed_and_contradicts_no_roster_if_the_registry_changed_during_a_witness_outage() {
+    let cluster = TestCluster::start().await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let (start, selection) = (Timestamp::now(), select_since(Timestamp::now()));
+    export_once(&cluster, &selection).await;
+    witness.kill().await.unwrap();
+    enroll_backdated_robot(&cluster, start).await;
+    // Without a majority, no later roster can be logged.
+    for index in [1, 2] {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    cluster.run(&format!("export {selection} --output once.cbb")).await;
+    verify_bundle(&cluster, "once.cbb", "root.json").await.assert_error(1, "the list of the site's robots");
 }
 
 /// Runs the agent of `cart` with a relay's input.
@@ -214,7 +236,7 @@ async fn known_issue_earlier_export_has_an_archived_loss_since_a_reboot() {
             .as_array()
             .unwrap()
             .iter()
-            .any(|it| it["last_sequence"].as_u64() >= overflow["sequence"].as_u64())
+            .any(|range| range["last_sequence"].as_u64() >= overflow["sequence"].as_u64())
             .then_some(())
     })
     .await;
@@ -247,7 +269,7 @@ async fn export_verifies_after_a_copy_of_the_robot_uploads_under_its_revoked_key
     let selection = select_since(start);
     agent.finish().await;
     let copy =
-        std::process::Command::new("cp").arg("-a").args(["cart", "copy"].map(|it| cluster.get_path(it))).status();
+        std::process::Command::new("cp").arg("-a").args(["cart", "copy"].map(|name| cluster.get_path(name))).status();
     assert!(copy.unwrap().success());
     let mut agent = RunningAgent::start(&cluster, "cart", "");
     // The export does not need the end of this boot.

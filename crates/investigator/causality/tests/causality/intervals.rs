@@ -75,7 +75,8 @@ fn intervals_contain_true_time_and_are_as_tight_as_every_anchor() {
 fn intervals_contain_true_time_and_are_as_tight_as_the_adjacent_anchor_entries() {
     check_tightness(POLICY, |anchors, anchor, index| {
         let between = anchor.index.min(index) + 1..anchor.index.max(index);
-        anchor.interval.earliest != i64::MIN && !list_anchor_entries(anchors).iter().any(|it| between.contains(it))
+        anchor.interval.earliest != i64::MIN
+            && !list_anchor_entries(anchors).iter().any(|entry| between.contains(entry))
     });
 }
 
@@ -102,7 +103,8 @@ fn interval_depends_on_two_anchor_entries_on_each_side_and_on_no_other() {
         let index = random.random_range(20..170);
         let loaded = index / 10 * 10 - 10..index / 10 * 10 + 21;
         let loaded_anchors = anchors.iter().filter(|anchor| loaded.contains(&anchor.index));
-        let loaded_anchors = Vec::from_iter(loaded_anchors.map(|it| Anchor { index: it.index - loaded.start, ..*it }));
+        let loaded_anchors =
+            Vec::from_iter(loaded_anchors.map(|anchor| Anchor { index: anchor.index - loaded.start, ..*anchor }));
         let actual = estimate_times(&entries[loaded.clone()], &loaded_anchors, &POLICY).times[index - loaded.start];
         assert_eq!(actual, estimate_times(&entries, &anchors, &POLICY).times[index]);
     });
@@ -116,8 +118,9 @@ fn check_tightness(policy: ClockPolicy, applies: fn(&[Anchor], &Anchor, usize) -
         assert_eq!(timeline.anomalies, []);
         for (index, ((entry, time), true_time)) in entries.iter().zip(&timeline.times).zip(true_times).enumerate() {
             assert!(time.interval.contains(true_time), "{time:?} excludes {true_time}");
-            let has_anchor =
-                anchors.iter().any(|it| entries[it.index].boot == entry.boot && it.interval.earliest != i64::MIN);
+            let has_anchor = anchors
+                .iter()
+                .any(|anchor| entries[anchor.index].boot == entry.boot && anchor.interval.earliest != i64::MIN);
             let delay = if has_anchor && !policy.carries_distant_anchors { cbb_causality::RECEIPT_DELAY_NS } else { 0 };
             let bounds = Interval::new(time.proven.earliest, time.proven.latest.saturating_add(delay));
             assert_eq!(time.interval.intersect(bounds), time.interval);
@@ -254,6 +257,9 @@ fn branch_in_the_deleted_sequences_of_another_does_not_date_it() {
         let times = estimate_times(&entries, &anchors, &ClockPolicy { trusts_order_across_holes, ..POLICY }).times;
         let is_correct = times.iter().zip(true_times).all(|(time, true_time)| time.interval.contains(true_time));
         assert_eq!(is_correct, !trusts_order_across_holes, "{times:?}");
-        assert!(times.is_sorted_by_key(|it| it.interval.earliest) && times.is_sorted_by_key(|it| it.interval.latest));
+        assert!(
+            times.is_sorted_by_key(|time| time.interval.earliest)
+                && times.is_sorted_by_key(|time| time.interval.latest)
+        );
     }
 }

@@ -32,6 +32,8 @@ pub(super) enum SectionKind {
     Excerpts = 5,
     /// Segments of one chain that a replica has signed.
     Part = 6,
+    /// Deferred payloads, from version 4.
+    Payloads = 7,
 }
 
 /// One encoded section of a bundle.

@@ -4,7 +4,7 @@ use cbb_format::StreamClass;
 use cbb_format::system::is_system_type;
 use cbb_merkle::LoggedRange;
 
-use super::log_junction::Run;
+use crate::bundle::log_run::Run;
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::{DecodedRobot, EvidenceHeader};
@@ -47,9 +47,11 @@ fn follows_later_anchor(robot: &DecodedRobot, run: &Run<'_>, time: i64) -> bool 
         find_entry(&robot.branches, &robot.segments, loaded.segment.chain, sequence, hash)
     };
     let is_later_chain = |id| robot.record.chains.iter().any(|chain| chain.id == id && chain.registered_at > time);
-    let is_after = |it: Position| robot.branches[it.branch].timeline.times[it.index].interval.earliest > time;
+    let is_after =
+        |position: Position| robot.branches[position.branch].timeline.times[position.index].interval.earliest > time;
     let first = run.sequences.first;
-    let start = run.iter().find(|loaded| loaded.segment.sequences.first == first).and_then(|it| locate(it, first));
+    let start =
+        run.iter().find(|loaded| loaded.segment.sequences.first == first).and_then(|loaded| locate(loaded, first));
     start.is_some_and(|Position { branch, index }| {
         let precedes_run = |anchor: Position| {
             let Branch { chain, class, .. } = robot.branches[anchor.branch];
@@ -57,8 +59,9 @@ fn follows_later_anchor(robot: &DecodedRobot, run: &Run<'_>, time: i64) -> bool 
                 || (class == StreamClass::Sealed && is_later_chain(run.chain) && !is_later_chain(chain))
         };
         let has_later_anchor = |loaded: &LoadedSegment| {
-            let mut anchors = loaded.anchors.iter().filter(|it| it.proven_earliest > time);
-            loaded.attested_time.is_none() && anchors.any(|it| locate(loaded, it.sequence).is_some_and(precedes_run))
+            let mut anchors = loaded.anchors.iter().filter(|anchor| anchor.proven_earliest > time);
+            loaded.attested_time.is_none()
+                && anchors.any(|anchor| locate(loaded, anchor.sequence).is_some_and(precedes_run))
         };
         let starts_later = match is_later_chain(run.chain) {
             // Nothing bounds the time of a genesis entry from below.
@@ -79,7 +82,8 @@ fn find_path_end(header: &EvidenceHeader, robot: &DecodedRobot, run: &Run<'_>) -
             && run.sequences.contains(step.sequence)
             && run.iter().any(|loaded| loaded.commits_to(step.sequence, step.hash))
     });
-    let positions = steps.filter_map(|it| find_entry(&robot.branches, &robot.segments, it.chain, it.sequence, it.hash));
+    let positions =
+        steps.filter_map(|step| find_entry(&robot.branches, &robot.segments, step.chain, step.sequence, step.hash));
     let get_latest = |Position { branch, index }| robot.branches[branch].timeline.times[index].interval.latest;
     positions.map(get_latest).max().unwrap_or(i64::MAX)
 }

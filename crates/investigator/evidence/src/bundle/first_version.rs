@@ -11,7 +11,8 @@ use cbb_merkle::{
 use serde::Serialize;
 
 use super::deadline::LATE_WITNESS_NS;
-use super::log_junction::{LeafIndex, Run, get_class_code, get_min_receipt, is_seal_logged};
+use super::leaf_checks::{LeafIndex, get_min_receipt, is_seal_logged};
+use crate::bundle::log_run::{Run, get_class_code};
 use crate::chain::{Position, find_entry};
 use crate::{Answer, DecodedRobot, EvidenceHeader, Reason, Selection, VerifyError};
 
@@ -96,7 +97,7 @@ impl Answer {
         }
         let mut status = FirstVersionStatus::default();
         for robot in &self.robots {
-            let runs = if robot.is_accountable(header) { Run::list(robot) } else { Vec::new() };
+            let runs = if robot.affects_verdicts(header) { Run::list(robot) } else { Vec::new() };
             if runs.is_empty() && robot.list_standalone_seals().next().is_none() {
                 continue;
             }
@@ -114,13 +115,13 @@ impl Answer {
         if header.path.is_empty() {
             let judge_roster = |view: &WitnessView, roster: &LoggedRoster| {
                 let confirmed = view.rosters.get(&roster.proof.compute_leaf_hash())?;
-                let conflicts = confirmed.conflicts.iter().filter(|it| is_relevant(it, &header.selection));
+                let conflicts = confirmed.conflicts.iter().filter(|conflict| is_relevant(conflict, &header.selection));
                 let names = Vec::from_iter(BTreeSet::from_iter(conflicts.map(|conflict| conflict.robot.clone())));
                 let is_unchecked = header.selection.from < confirmed.unchecked_before_ns;
                 (names.is_empty() || !header.is_registry_confirmed).then_some((names, is_unchecked))
             };
             let verdicts =
-                views.iter().filter_map(|view| rosters.clone().filter_map(|it| judge_roster(view, it)).min());
+                views.iter().filter_map(|view| rosters.clone().filter_map(|roster| judge_roster(view, roster)).min());
             let subject = "the list of the site's robots".to_owned();
             let error = VerifyError::NotFirst { subject, is_roster: true, required_count };
             (status.contradicted, status.is_roster_unchecked) =
@@ -138,7 +139,7 @@ fn judge_robot(header: &EvidenceHeader, robot: &DecodedRobot, runs: &[Run<'_>], 
         true => Verdict::First,
         false => Verdict::Unchecked,
     };
-    let judge_fork = |chain| if robot.has_fork_in_window(chain) { Verdict::Overlapping } else { Verdict::Unconfirmed };
+    let judge_fork = |chain| if has_fork_in_window(robot, chain) { Verdict::Overlapping } else { Verdict::Unconfirmed };
     let seal_verdicts = robot.list_standalone_seals().map(|seal| {
         let binding = iter_binding_leaves(view, seal).filter(|first| is_seal_timely(header, robot, view, first));
         binding.map(judge_leaf).min().unwrap_or_else(|| judge_fork(seal.body.chain))
@@ -176,7 +177,7 @@ fn judge_robot(header: &EvidenceHeader, robot: &DecodedRobot, runs: &[Run<'_>], 
             }
         });
     // The first leaves prove one branch, whichever others the bundle has at the same sequences.
-    let fork_verdict = robot.is_incomplete_by_fork().then_some(Verdict::Overlapping);
+    let fork_verdict = is_incomplete_by_fork(robot).then_some(Verdict::Overlapping);
     seal_verdicts.chain(stream_verdicts).chain(fork_verdict).max().unwrap_or(Verdict::Unconfirmed)
 }
 
@@ -209,7 +210,8 @@ fn is_first_for(first: &ConfirmedLeaf, sequence: u64) -> bool {
 /// Returns whether the first entry of `run` is older than a beacon that the witness knew at a lower sequence.
 fn is_backdated(robot: &DecodedRobot, run: &Run<'_>, matched: &[&ConfirmedLeaf]) -> bool {
     let sequence = run.sequences.first;
-    let ranges = matched.iter().flat_map(|first| &first.ranges).filter(|it| (it.first..=it.last).contains(&sequence));
+    let ranges =
+        matched.iter().flat_map(|first| &first.ranges).filter(|range| (range.first..=range.last).contains(&sequence));
     let Some(min_time_s) = ranges.map(|range| range.min_time_s).min().filter(|&time_s| time_s > 0) else {
         return false;
     };
@@ -244,25 +246,23 @@ fn agrees_with_first_leaves(robot: &DecodedRobot, run: &Run<'_>, matched: &[&Con
         })
 }
 
-impl DecodedRobot {
-    /// Returns whether one of `views` has seen a standalone seal too late to accept it in place of the entries.
-    pub fn has_late_seal(&self, header: &EvidenceHeader, views: &[WitnessView]) -> bool {
-        let is_late = |view, seal| {
-            let mut leaves = iter_binding_leaves(view, seal).peekable();
-            leaves.peek().is_some() && !leaves.any(|first| is_seal_timely(header, self, view, first))
-        };
-        self.list_standalone_seals().any(|seal| views.iter().any(|view| is_late(view, seal)))
-    }
+/// Returns whether one of `views` has seen a standalone seal too late to accept it in place of the entries.
+pub fn has_late_seal(robot: &DecodedRobot, header: &EvidenceHeader, views: &[WitnessView]) -> bool {
+    let is_late = |view, seal| {
+        let mut leaves = iter_binding_leaves(view, seal).peekable();
+        leaves.peek().is_some() && !leaves.any(|first| is_seal_timely(header, robot, view, first))
+    };
+    robot.list_standalone_seals().any(|seal| views.iter().any(|view| is_late(view, seal)))
+}
 
-    /// Returns whether `chain` has a reported fork, and a fork leaves the robot incomplete.
-    fn has_fork_in_window(&self, chain: ChainId) -> bool {
-        self.record.has_defect(chain, Reason::Fork, 0..=u64::MAX) && self.is_incomplete_by_fork()
-    }
+/// Returns whether `chain` has a reported fork, and a fork leaves the robot incomplete.
+fn has_fork_in_window(robot: &DecodedRobot, chain: ChainId) -> bool {
+    robot.record.has_defect(chain, Reason::Fork, 0..=u64::MAX) && is_incomplete_by_fork(robot)
+}
 
-    /// Returns whether a fork leaves the robot incomplete. Its entries then need no first leaves.
-    pub fn is_incomplete_by_fork(&self) -> bool {
-        self.coverage.iter().flat_map(|coverage| &coverage.missing).any(|span| span.reason == Reason::Fork)
-    }
+/// Returns whether a fork leaves the robot incomplete. Its entries then need no first leaves.
+pub fn is_incomplete_by_fork(robot: &DecodedRobot) -> bool {
+    robot.coverage.iter().flat_map(|coverage| &coverage.missing).any(|span| span.reason == Reason::Fork)
 }
 
 /// The ends to which an exporter extends runs and seals, so that the first leaves prove them.

@@ -2,33 +2,14 @@
 
 use bytes::BufMut;
 use cbb_format::codec::Reader;
-use cbb_format::system::is_redactable_type;
 use cbb_format::{FormatError, Hash, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use super::container::{Section, SectionKind};
+use crate::redaction::Redaction;
 use crate::{Answer, AnswerSummary, Reason, TrustRoot, VerifyError};
 
 const SIGNATURE_DOMAIN: &[u8] = b"cbb manifest v1\0";
-
-/// The payloads that the exporter withholds. Headers, and system entries other than schemas, are never withheld.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Redaction {
-    /// Withholds the payloads of these event types.
-    pub types: Vec<String>,
-    /// Withholds the payloads of these robots.
-    pub robots: Vec<String>,
-}
-
-impl Redaction {
-    /// Returns whether the payload of an event of `robot` with `event_type` is withheld.
-    #[inline]
-    pub fn applies_to(&self, robot: &str, event_type: &str) -> bool {
-        (self.types.iter().any(|name| name == event_type) || self.robots.iter().any(|name| name == robot))
-            && is_redactable_type(event_type)
-    }
-}
 
 /// Who exported a bundle, when, and what they withheld.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +31,9 @@ pub struct Claims {
     pub covered: Vec<String>,
     /// Each incomplete robot with each of its reasons, sorted by robot and then by reason name.
     pub incomplete: Vec<(String, Reason)>,
+    /// The robots that are neither covered nor incomplete, sorted. From version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended: Vec<String>,
     /// The selected robots, sorted.
     pub selected: Vec<String>,
     /// The number of events in the result, without context. It is absent if some are streamed: their metadata
@@ -67,6 +51,7 @@ impl Claims {
         Self {
             covered: summary.covered.clone(),
             incomplete,
+            suspended: summary.suspended.clone(),
             selected: summary.selected.clone(),
             event_count: Some(summary.event_count),
         }
@@ -92,6 +77,7 @@ impl Claims {
     pub(super) fn check(&self, recomputed: &Self) -> Result<(), VerifyError> {
         compare_lists("list of covered robots", &self.covered, &recomputed.covered)?;
         compare_lists("list of incomplete robots", &self.incomplete, &recomputed.incomplete)?;
+        compare_lists("list of suspended robots", &self.suspended, &recomputed.suspended)?;
         compare_lists("list of selected robots", &self.selected, &recomputed.selected)?;
         compare_lists(
             "event count",

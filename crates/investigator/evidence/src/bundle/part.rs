@@ -14,18 +14,22 @@ use cbb_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Redaction;
 use super::container::{SECTION_PREFIX_BYTES, SectionKind, get_body};
-use super::rebatch::{SourceSegment, collect_sequences, list_undisclosed, slice_segment, write_segments};
-use crate::streamed::Page;
-use crate::{DecodedRobot, EvidenceSegment, Receipt, RobotEvidence, StreamedEntries};
+use super::rebatch::{
+    SourceSegment, collect_sequences, list_boot_starts, list_undisclosed, slice_segment, write_segments,
+};
+use crate::segment::LoadedSegment;
+use crate::streamed_entries::Page;
+use crate::{DecodedRobot, EvidenceSegment, Receipt, Redaction, RobotEvidence, StreamedEntries};
 
 const FIELD: &str = "a part section";
 const SIGNATURE_DOMAIN: &[u8] = b"cbb part v2\0";
 /// About the size of a segment's envelope with one seal.
 const ENVELOPE_BYTES: usize = 270;
+/// About the compressed size of a payload. It only balances the parts.
+const TYPICAL_PAYLOAD_BYTES: usize = 160;
 /// The robot's own segments are sent unless their envelopes exceed one part in this many of their size.
-/// Merging them costs several times as much CPU as the rest of an export (`journal/streaming-exports.md`).
+/// Merging them costs several times as much CPU as the rest of an export (`journal/decisions/streaming-exports.md`).
 const MAX_ENVELOPE_SHARE: usize = 6;
 
 /// What a replica needs to encode one part section.
@@ -69,6 +73,26 @@ impl StreamedEntries {
 }
 
 impl PartSection {
+    /// Describes the section with the entries of the stripped segment `loaded`, of which `withheld` have no payload.
+    pub(super) fn from_segment(
+        stream: StreamKey,
+        robot: &DecodedRobot,
+        loaded: &LoadedSegment,
+        withheld: SequenceSet,
+    ) -> Self {
+        let (range, boot_starts) = (loaded.decoded.get_range(), list_boot_starts(robot));
+        let byte_count =
+            range.sequences.get_count().saturating_sub(withheld.get_count()) as usize * TYPICAL_PAYLOAD_BYTES;
+        Self {
+            stream,
+            page: Page { range, earliest: 0, byte_count: byte_count + loaded.segment.get_bytes().len() },
+            robot: robot.record.name.clone(),
+            undisclosed: list_undisclosed(&[range.sequences].into_iter().collect(), &withheld, &boot_starts),
+            unlisted: withheld,
+            redaction: Redaction::default(),
+        }
+    }
+
     /// Returns the section's entries.
     pub fn get_sequences(&self) -> SequenceRange {
         self.page.range.sequences
@@ -87,7 +111,7 @@ impl PartSection {
     /// Encodes the section that a manifest lists as `id`, from the ascending `records` that overlap its entries.
     pub fn encode(&self, id: Hash, records: &[StoredRecord], key: &SigningKey) -> Result<Bytes, FormatError> {
         let segments = self.extract_segments(records)?;
-        let mut bytes = Vec::with_capacity(segments.iter().map(|it| it.len() + 4).sum::<usize>() + 128);
+        let mut bytes = Vec::with_capacity(segments.iter().map(|segment| segment.len() + 4).sum::<usize>() + 128);
         bytes.put_u8(SectionKind::Part as u8);
         bytes.put_u64_le(0);
         bytes.put_slice(&id.0);
@@ -138,7 +162,9 @@ impl PartSection {
                 receipts: &[],
                 withheld: &withheld,
             });
-            output.extend(write_segments(&Vec::from_iter(sources), &undisclosed)?.into_iter().map(|it| it.bytes));
+            output.extend(
+                write_segments(&Vec::from_iter(sources), &undisclosed)?.into_iter().map(|segment| segment.bytes),
+            );
         }
         Ok(output)
     }
@@ -160,8 +186,10 @@ fn follow_links(range: ChainRange, mut records: &[StoredRecord]) -> Result<Vec<P
     let create_error = || FormatError::malformed("the stored records", format!("they lack entries among {sequences}"));
     let (mut pieces, mut link) = (Vec::with_capacity(records.len()), (sequences.last, last_hash));
     while link.0 >= sequences.first {
-        records = &records
-            [..records.iter().rposition(|it| it.get_summary().range.sequences.first <= link.0).map_or(0, |it| it + 1)];
+        records = &records[..records
+            .iter()
+            .rposition(|record| record.get_summary().range.sequences.first <= link.0)
+            .map_or(0, |index| index + 1)];
         let piece = records.iter().rev().find_map(|record| cut_at_link(record, range, link, pieces.last()));
         let piece = piece.ok_or_else(create_error)?;
         link = (piece.sequences.first - 1, piece.previous_hash);
@@ -211,7 +239,7 @@ pub(super) fn verify_part(section: &Bytes, id: &Hash, signer: &PublicKey) -> boo
     get_body(section, SectionKind::Part).is_ok_and(|body| body.starts_with(&id.0))
         && section
             .split_last_chunk()
-            .is_some_and(|(rest, it)| signer.verify(&get_signed_message(rest), &Signature(*it)))
+            .is_some_and(|(rest, signature)| signer.verify(&get_signed_message(rest), &Signature(*signature)))
 }
 
 /// By chain, the receipts of the entries in part sections, in base64. Replicas can have different receipts.
@@ -219,9 +247,18 @@ pub(super) type PartReceipts = BTreeMap<ChainId, String>;
 
 pub(super) fn encode_part_receipts(robots: &[DecodedRobot]) -> PartReceipts {
     let encode_robot = |robot: &DecodedRobot| {
-        let (chain, mut bytes) = (robot.get_streamed()?.stream.chain, Vec::new());
+        let stream = robot
+            .get_streamed()
+            .map(StreamedEntries::get_stream)
+            .or(robot.stripped.as_ref().map(|stripped| stripped.0));
+        let (chain, mut bytes) = (stream?.chain, Vec::new());
+        // The receipts of a segment that does not become a part are ignored.
+        let stripped =
+            robot.segments.iter().filter(|segment| robot.is_stripped(segment.segment.chain, segment.segment.sequences));
+        let receipts =
+            robot.iter_streamed_receipts().chain(stripped.flat_map(|loaded| loaded.receipts.iter().copied()));
         let mut previous = Receipt { sequence: 0, received_at: 0 };
-        robot.iter_streamed_receipts().for_each(|receipt| previous = receipt.write_after(previous, &mut bytes));
+        receipts.for_each(|receipt| previous = receipt.write_after(previous, &mut bytes));
         Some((chain, STANDARD.encode(bytes)))
     };
     robots.iter().filter_map(encode_robot).collect()
@@ -258,12 +295,15 @@ impl PartReader {
             let length = reader.read_count("segment length in bytes", MAX_SEGMENT_BYTES)?;
             segments.push(Segment::parse(body.slice_ref(reader.read_bytes(length)?))?);
         }
-        let chain = self.0.get(&segments[0].chain).filter(|_| segments.iter().all(|it| it.chain == segments[0].chain));
+        let chain = self
+            .0
+            .get(&segments[0].chain)
+            .filter(|_| segments.iter().all(|segment| segment.chain == segments[0].chain));
         let (robot_index, receipts) = chain
             .ok_or_else(|| FormatError::malformed(FIELD, "its segments are not of one chain in `part_receipts`"))?;
         let add_receipts = |segment: &Segment| {
-            let later = &receipts[receipts.partition_point(|it| it.sequence < segment.sequences.first)..];
-            let own = later[..later.partition_point(|it| it.sequence <= segment.sequences.last)].to_vec();
+            let later = &receipts[receipts.partition_point(|receipt| receipt.sequence < segment.sequences.first)..];
+            let own = later[..later.partition_point(|candidate| candidate.sequence <= segment.sequences.last)].to_vec();
             EvidenceSegment::with_receipts(segment.get_bytes().clone(), segment.sequences.last, own)
         };
         Ok((*robot_index, segments.iter().map(add_receipts).collect()))

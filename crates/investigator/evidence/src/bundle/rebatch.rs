@@ -5,18 +5,17 @@
 
 use bytes::Bytes;
 use cbb_format::limits::MAX_SEGMENT_SEALS;
-pub(super) use cbb_format::slice_segment;
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
     ClockReading, Compression, DecodedSegment, Entry, FormatError, Payload, Segment, SegmentBuilder, SequenceRange,
     SequenceSet, StreamClass, widen_to_salt_runs,
 };
 
-use super::Redaction;
 use crate::chain::{Position, find_entry};
 use crate::listing::Listing;
 use crate::segment::LoadedSegment;
-use crate::{Answer, DecodedRobot, EventId, EvidenceSegment, Receipt};
+use crate::{Answer, DecodedRobot, EventId, EvidenceSegment, Receipt, Redaction};
+pub(super) use cbb_format::slice_segment;
 
 /// Segments are merged until they have this many uncompressed bytes.
 const TARGET_SEGMENT_BYTES: usize = 256 << 10;
@@ -33,12 +32,25 @@ pub(super) fn rebatch_segments(
 ) -> Result<Vec<EvidenceSegment>, FormatError> {
     let robot = &answer.robots[robot_index];
     let mut segments = Vec::from_iter(&robot.segments);
-    segments.sort_by_key(|it| {
-        (it.segment.chain, it.class, it.segment.sequences, it.decoded.get_range().last_hash, &it.receipts)
+    segments.sort_by_key(|segment| {
+        (
+            segment.segment.chain,
+            segment.class,
+            segment.segment.sequences,
+            segment.decoded.get_range().last_hash,
+            &segment.receipts,
+        )
     });
     segments.dedup_by(|left, right| left.segment == right.segment && left.receipts == right.receipts);
-    let withheld = Vec::from_iter(segments.iter().map(|loaded| list_withheld(answer, robot_index, loaded, redaction)));
-    let parts = segments.iter().zip(&withheld).map(|(loaded, withheld)| {
+    let (mut output, mut rewritten) = (Vec::new(), Vec::new());
+    for loaded in segments {
+        match answer.choose_delivery(robot_index, loaded, redaction) {
+            Delivery::Rewritten(withheld) => rewritten.push((loaded, withheld)),
+            Delivery::Copied => output.push(loaded.to_evidence()),
+            Delivery::Part(_) => {}
+        }
+    }
+    let parts = rewritten.iter().map(|(loaded, withheld)| {
         let (segment, decoded) = (&loaded.segment, &loaded.decoded);
         SourceSegment {
             segment,
@@ -52,7 +64,6 @@ pub(super) fn rebatch_segments(
             withheld,
         }
     });
-    let mut output = Vec::new();
     for parts in Vec::from_iter(parts).chunk_by(|left, right| left.segment.chain == right.segment.chain) {
         // Another branch can have the same seeds, and other payloads.
         let is_single_branch = parts.iter().all(|part| part.is_mergeable);
@@ -61,6 +72,39 @@ pub(super) fn rebatch_segments(
         output.extend(write_segments(parts, &list_undisclosed(&held, &withheld, &list_boot_starts(robot)))?);
     }
     Ok(output)
+}
+
+/// What a bundle does with a loaded segment.
+pub(super) enum Delivery {
+    /// It merges the segment with its neighbours, and withholds these payloads.
+    Rewritten(SequenceSet),
+    /// It has the stripped segment as it is.
+    Copied,
+    /// A replica sends the segment as a part, without these payloads.
+    Part(SequenceSet),
+}
+
+impl Answer {
+    /// Returns how a bundle gets `loaded`, which is a segment of the robot at `robot_index`.
+    pub(super) fn choose_delivery(
+        &self,
+        robot_index: usize,
+        loaded: &LoadedSegment,
+        redaction: &Redaction,
+    ) -> Delivery {
+        let (sequences, mut withheld) = (loaded.segment.sequences, list_withheld(self, robot_index, loaded, redaction));
+        let lacks_payload = loaded.decoded.iter_entries().map(|entry| entry.get_payload_range().is_none());
+        let absent = collect_sequences(sequences.first, lacks_payload);
+        if !absent.is_empty() && self.robots[robot_index].is_stripped(loaded.segment.chain, sequences) {
+            match (absent.subtract(&withheld).is_empty(), withheld.subtract(&absent).is_empty()) {
+                (false, _) => return Delivery::Part(withheld),
+                (true, true) => return Delivery::Copied,
+                (true, false) => {}
+            }
+        }
+        absent.get_ranges().iter().for_each(|&range| withheld.insert(range));
+        Delivery::Rewritten(withheld)
+    }
 }
 
 /// A segment on its way into a bundle.
@@ -80,7 +124,7 @@ pub(super) struct SourceSegment<'a> {
 }
 
 /// Returns the first sequence of each loaded boot.
-fn list_boot_starts(robot: &DecodedRobot) -> SequenceSet {
+pub(super) fn list_boot_starts(robot: &DecodedRobot) -> SequenceSet {
     let pairs = robot.branches.iter().flat_map(|branch| branch.entries.windows(2));
     let starts = pairs.filter(|pair| pair[0].boot != pair[1].boot).map(|pair| pair[1].sequence);
     starts.map(|sequence| SequenceRange::new(sequence, sequence)).collect()
@@ -92,6 +136,7 @@ pub(super) fn list_undisclosed(held: &SequenceSet, withheld: &SequenceSet, boot_
     SequenceSet::from_iter([SequenceRange::ALL]).subtract(&held.subtract(withheld).subtract(boot_starts))
 }
 
+/// Returns the entries of `loaded` whose payload the bundle must not have.
 fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, redaction: &Redaction) -> SequenceSet {
     let robot = &answer.robots[robot_index];
     let mut previous: Option<Position> = None;
@@ -108,7 +153,6 @@ fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, re
         let id = EventId { track: answer.table.get_track(robot_index, position.branch), index: position.index as u32 };
         let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type());
         is_unlisted
-            || entry.get_payload_range().is_none()
             || answer.withheld.binary_search(&id).is_ok()
             || redaction.applies_to(&robot.record.name, entry.event_type())
     });

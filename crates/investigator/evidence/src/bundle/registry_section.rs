@@ -133,6 +133,9 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
     if header.version < BundleVersion::V4 && record.has_version_4_field() {
         return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
     }
+    if !record.service_changes.is_sorted_by_key(|change| change.since) {
+        return Err(FormatError::malformed(REGISTRY_FIELD, "`service_changes` is not in the order of `since`"));
+    }
     let chain = record.chains.first().map(|chain| chain.id).unwrap_or_default();
     let decode_seal = |text: &String| {
         let bytes = STANDARD.decode(text).map_err(|error| FormatError::malformed("a presence seal", error))?;

@@ -86,6 +86,7 @@ struct EventCounts {
     after_revocation: usize,
     unsaved: usize,
     redacted: usize,
+    deferred: usize,
     observed: usize,
     wall_clock: usize,
     excerpts: usize,
@@ -104,6 +105,7 @@ impl EventCounts {
         self.after_revocation += usize::from(event.is_after_revocation());
         self.unsaved += usize::from(!event.is_saved());
         self.redacted += usize::from(event.is_redacted());
+        self.deferred += usize::from(event.is_payload_deferred());
         self.observed += usize::from(event.get_vehicle().is_some());
         self.wall_clock += usize::from(event.time_basis() == TimeBasis::WallClock);
         self.excerpts += usize::from(event.time_basis() == TimeBasis::Attested);
@@ -185,7 +187,12 @@ impl Report {
             "Incomplete robots whose stored entries are not in the bundle, because the recorder states that those are elsewhere",
             match answer.header.version {
                 BundleVersion::V1 => answer.header.attested_holes.len(),
-                _ => answer.robots.iter().flat_map(|it| &it.presence).filter(|it| !it.holes.is_empty()).count(),
+                _ => answer
+                    .robots
+                    .iter()
+                    .flat_map(|robot| &robot.presence)
+                    .filter(|presence| !presence.holes.is_empty())
+                    .count(),
             },
         );
         add_count(attested, "unsealed", "Events that were salvaged without the robot's signature", counts.unsealed);
@@ -206,6 +213,12 @@ impl Report {
 
         let missing = &mut self.missing;
         add_count(missing, "redacted", "Payloads that the exporter withheld", counts.redacted);
+        add_count(
+            missing,
+            "deferred",
+            "Payloads that their robot deferred, and that the bundle lacks",
+            counts.deferred,
+        );
         add_count(
             missing,
             "pending_citations",
@@ -243,7 +256,8 @@ impl Report {
         if bundle.answer.header.version >= BundleVersion::V4 {
             self.describe_finality(bundle);
         }
-        let is_map_witnessed = bundle.roster.as_ref().is_some_and(|it| it.binds_maps && it.witnessed_before.is_some());
+        let is_map_witnessed =
+            bundle.roster.as_ref().is_some_and(|roster| roster.binds_maps && roster.witnessed_before.is_some());
         if !summary.elsewhere.is_empty() && !is_map_witnessed {
             let text = "No witness vouches for the site's map, by which robots are placed outside the selected area.";
             add(&mut self.unwitnessed, "map", text.to_owned());
@@ -292,6 +306,14 @@ impl Report {
             if !is_confirmed {
                 add(&mut self.missing, code, text.to_owned());
             }
+        }
+        for span in &summary.suspensions {
+            let [from, to, suspended_at] = [span.from, span.to, span.suspended_at].map(format_time);
+            let text = format!(
+                "{} is not covered from {from} to {to}: {} suspended it at {suspended_at}, and no signature shows that it was off.",
+                span.robot, span.suspended_by
+            );
+            add(&mut self.attested, "suspended", text);
         }
         if !summary.incomplete.is_empty() {
             add(&mut self.attested, "reasons", "Each missing span is missing for the stated reason.".to_owned());

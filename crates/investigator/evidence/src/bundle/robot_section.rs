@@ -6,8 +6,8 @@ use cbb_format::limits::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES};
 use cbb_format::{FormatError, StreamClass};
 
 use super::container::{Section, SectionKind, get_body, read_compressed, write_compressed};
-use super::log_junction::get_class_code;
 use super::part::PartReader;
+use crate::bundle::log_run::get_class_code;
 use crate::{EvidenceSegment, Interval, Receipt};
 
 const SEGMENTS_FIELD: &str = "a segments section";

@@ -8,7 +8,7 @@ use cbb_merkle::{LoggedRoster, RosterProof};
 use serde::{Deserialize, Serialize};
 
 use super::container::{read_compressed, write_compressed};
-use crate::summary::serialize_optional_time;
+use crate::time_format::serialize_optional_time;
 use crate::{Answer, BundleVersion, RobotRecord, SiteRecord, VerifyError, Window};
 
 /// Every robot that has ever been in a site. The records have no keys: the log binds entry hashes.
@@ -136,6 +136,9 @@ impl Roster {
             if !record.fixed_locations.starts_with(&logged.fixed_locations) {
                 return Err(format!("the fixed locations of robot {name:?} are not the logged ones"));
             }
+            if !record.service_changes.starts_with(&logged.service_changes) {
+                return Err(format!("the suspensions of robot {name:?} are not the logged ones"));
+            }
             if let Some(defect) = logged.defects.iter().find(|defect| !record.defects.contains(defect)) {
                 return Err(format!("a {} finding of robot {name:?} is left out", defect.reason.as_str()));
             }
@@ -170,6 +173,10 @@ impl Roster {
             let logged_count = logged.map_or(usize::MAX, |logged| logged.fixed_locations.len());
             if record.fixed_locations.iter().skip(logged_count).any(|location| location.since < window.to) {
                 return Err(format!("robot {name:?} has a backdated fixed location that the logged roster lacks"));
+            }
+            let logged_count = logged.map_or(usize::MAX, |logged| logged.service_changes.len());
+            if record.service_changes.iter().skip(logged_count).any(|change| change.since < window.to) {
+                return Err(format!("robot {name:?} has a backdated suspension that the logged roster lacks"));
             }
         }
         Ok(())

@@ -6,8 +6,9 @@ use cbb_format::{FormatError, Hash, PublicKey};
 use cbb_merkle::{LogPolicy, LogProofs, VerifierKey, WitnessView, format_log_scope};
 
 use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
-use super::log_junction::check_ranges;
+use super::leaf_checks::check_ranges;
 use super::part::verify_part;
+use super::payload_section::{decode_payload_section, is_payload_section};
 use super::registry_section::decode_registry;
 use super::robot_section::decode_robot_section;
 use super::roster::check_rosters;
@@ -92,8 +93,15 @@ pub fn read_bundle(
     if evidence.robots.iter().flat_map(|robot| &robot.presence).any(|presence| presence.indexed_absence.is_some()) {
         return Err(FormatError::malformed("the registry section", "unknown field `indexed_absence`").into());
     }
+    let (payload_sections, sections): (Vec<_>, _) =
+        sections.into_iter().partition(|section| version >= BundleVersion::V4 && is_payload_section(section));
+    let payloads = executor.try_map(payload_sections, |section| decode_payload_section(&section))?;
+    evidence.header.deferred_payloads.extend(payloads.into_iter().flatten());
+    evidence.header.deferred_payloads.redaction = manifest.export.redaction.clone().into();
     let robot_count = evidence.robots.len();
-    for (robot_index, segments) in executor.try_map(sections, |it| decode_robot_section(&it, robot_count, &parts))? {
+    for (robot_index, segments) in
+        executor.try_map(sections, |executor| decode_robot_section(&executor, robot_count, &parts))?
+    {
         evidence.robots[robot_index].segments.extend(segments);
     }
     Ok(BundleContents { evidence, log_proofs, manifest, signer })
@@ -109,17 +117,17 @@ pub fn verify_bundle(
     let BundleContents { evidence, log_proofs, manifest, signer } = read_bundle(&file, trust_root, executor)?;
     let answer = evaluate(evidence, DecodeOptions { verify_seals: true, ..options }, executor)?;
     answer.check_excerpts()?;
+    answer.check_deferred_payloads()?;
     manifest.claims.check(&answer.compute_claims())?;
 
     let LogStatus { ranges, roster, first_version, witnesses } =
         answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
     let redaction = &manifest.export.redaction;
-    if let Some(event) = answer
-        .iter_by_chain()
-        .find(|event| event.is_redacted() && !redaction.applies_to(event.robot(), event.event_type()))
-    {
+    let mut redacted = answer.iter_by_chain().filter(|event| event.is_redacted() && !event.header().flags.deferred);
+    if let Some(event) = redacted.find(|event| !redaction.applies_to(event.robot(), event.event_type())) {
         return Err(VerifyError::UndeclaredRedaction { robot: event.robot().to_owned(), sequence: event.sequence() });
     }
+    drop(redacted);
     Ok(VerifiedBundle { answer, manifest, signer, ranges, roster, first_version, witnesses })
 }
 
@@ -127,7 +135,9 @@ impl Answer {
     /// Returns the claims that the rules of the evidence's version give. Earlier versions covered more robots.
     fn compute_claims(&self) -> Claims {
         let mut claims = Claims::new(self.get_summary());
-        for robot in self.robots.iter().filter(|robot| robot.coverage.as_ref().is_some_and(|it| it.is_withdrawn)) {
+        for robot in
+            self.robots.iter().filter(|robot| robot.coverage.as_ref().is_some_and(|coverage| coverage.is_withdrawn))
+        {
             claims.incomplete.retain(|(name, _)| *name != robot.record.name);
             claims.covered.push(robot.record.name.clone());
         }
@@ -166,13 +176,20 @@ impl Answer {
         if let Some(subject) = subject.filter(|_| threshold > 0) {
             return Err(VerifyError::Unwitnessed { subject, threshold });
         }
-        let recent_rosters = (log.rosters.iter())
-            .filter(|it| it.proof.time_ns >= min_roster_time && it.attestation.witnessed_before_ns.is_some());
+        let recent_rosters = (log.rosters.iter()).filter(|roster| {
+            roster.proof.time_ns >= min_roster_time && roster.attestation.witnessed_before_ns.is_some()
+        });
         let first_version = self.check_first_version(&views, recent_rosters, policy)?;
-        let attestations =
-            log.ranges.iter().map(|it| &it.attestation).chain(log.rosters.iter().map(|it| &it.attestation));
+        let attestations = log
+            .ranges
+            .iter()
+            .map(|range| &range.attestation)
+            .chain(log.rosters.iter().map(|roster| &roster.attestation));
         let has_cosigned = |key: &&VerifierKey| {
-            attestations.clone().flat_map(|it| &it.cosignatures).any(|cosignature| cosignature.witness == key.name())
+            attestations
+                .clone()
+                .flat_map(|attestation| &attestation.cosignatures)
+                .any(|cosignature| cosignature.witness == key.name())
         };
         let witnesses = policy.witnesses.iter().filter(has_cosigned).cloned().collect();
         Ok(LogStatus { ranges, roster, first_version, witnesses })

@@ -7,11 +7,12 @@ use cbb_merkle::LogProofs;
 
 use super::container::{Section, SectionKind, get_preamble, write_compressed};
 use super::part::encode_part_receipts;
+use super::payload_section::{encode_payload_section, group_deferred_payloads, group_payloads};
 use super::rebatch::rebatch_segments;
 use super::registry_section::encode_registry;
 use super::robot_section::{encode_excerpts, encode_segments};
-use super::{BundleContents, BundleVersion, Claims, ExportInfo, Manifest, Redaction};
-use crate::{Answer, EvidenceError, EvidenceSegment, Executor, RobotEvidence};
+use super::{BundleContents, Claims, ExportInfo, Manifest};
+use crate::{Answer, BundleVersion, EvidenceError, EvidenceSegment, Executor, Redaction, RobotEvidence};
 
 /// Encodes the segments of the robot at `robot_index` of [`Answer::get_robots`], if it has any.
 ///
@@ -51,10 +52,10 @@ pub fn encode_query_registry_section(answer: &Answer) -> Section {
 
 fn encode_answer_registry(answer: &Answer, has_index: bool) -> Section {
     let robots = answer.robots.iter().map(|robot| RobotEvidence {
-        presence: robot
-            .presence
-            .clone()
-            .map(|it| PresenceRecord { indexed_absence: it.indexed_absence.filter(|_| has_index), ..it }),
+        presence: robot.presence.clone().map(|presence| PresenceRecord {
+            indexed_absence: presence.indexed_absence.filter(|_| has_index),
+            ..presence
+        }),
         is_available: robot.is_available,
         findings: robot.findings.clone(),
         ..RobotEvidence::new(robot.record.clone())
@@ -110,13 +111,18 @@ impl Manifest {
     fn new(answer: &Answer, mut export: ExportInfo) -> Self {
         let withheld = answer.withheld.iter().map(|&id| answer.get_event_by_id(id));
         // A verifier also lists the retained entries that a site scope has hidden.
-        for name in withheld.filter(|it| it.is_listed() || it.is_retained()).map(|it| it.robot().to_owned()) {
+        for name in
+            withheld.filter(|event| event.is_listed() || event.is_retained()).map(|event| event.robot().to_owned())
+        {
             if !export.redaction.robots.contains(&name) {
                 export.redaction.robots.push(name);
             }
         }
         // Retention may have removed payloads before the export.
-        for event in answer.iter_by_chain().filter(|event| event.is_redacted()) {
+        for event in answer
+            .iter_by_chain()
+            .filter(|event| event.is_redacted() && !event.header().flags.deferred && !event.is_stripped())
+        {
             if !export.redaction.applies_to(event.robot(), event.event_type()) {
                 export.redaction.types.push(event.event_type().to_owned());
             }
@@ -137,8 +143,11 @@ pub fn write_bundle(
     let sections = executor.try_map(robot_indexes, |index| encode_robot_section(answer, index, &export.redaction))?;
     let mut writer = BundleWriter::new();
     let mut pieces = vec![writer.start()];
+    let payload_sections =
+        executor.map(group_deferred_payloads(answer, &export.redaction), |group| encode_payload_section(&group));
     let last_sections = [encode_registry_section(answer), encode_proofs_section(log_proofs)];
-    pieces.extend(sections.into_iter().flatten().chain(last_sections).map(|section| writer.add(section)));
+    let sections = sections.into_iter().flatten().chain(payload_sections).chain(last_sections);
+    pieces.extend(sections.map(|section| writer.add(section)));
     pieces.push(writer.finish(answer, export, key));
     Ok(pieces.concat())
 }
@@ -155,6 +164,8 @@ pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Ve
         encode_registry(&evidence.header, evidence.robots.clone(), Default::default()),
         encode_proofs_section(log_proofs),
     ];
+    let payload_groups = group_payloads(evidence.header.deferred_payloads.iter());
+    let sections = sections.chain(payload_groups.iter().map(|group| encode_payload_section(group)));
     pieces.extend(sections.chain(last_sections).map(|section| writer.add(section)));
     pieces.push(Manifest { parts: Vec::new(), sections: writer.digests, ..manifest.clone() }.sign(key).bytes);
     pieces.concat()

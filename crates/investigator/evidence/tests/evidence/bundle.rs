@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use cbb_evidence::{
     Answer, DecodeOptions, Redaction, Selection, Serial, Threads, TimeBasis, TrustRoot, evaluate, read_bundle,
-    verify_bundle, write_unchecked_bundle,
+    shorten_presence_seals, verify_bundle, write_unchecked_bundle,
 };
 use cbb_format::{DecodedSegment, Payload};
 use cbb_merkle::LogProofs;
@@ -85,7 +85,7 @@ fn presence_seals_end_with_an_earlier_seal_only_if_that_is_after_the_window() {
     let mut decoded =
         cbb_evidence::decode_robot(&evidence.header, evidence.robots.remove(0), DecodeOptions::default()).unwrap();
     for (second, expected_second) in [(12, 99), (20, 20), (30, 20)] {
-        decoded.shorten_presence_seals(&evidence.header, find_seal(second));
+        shorten_presence_seals(&mut decoded, &evidence.header, find_seal(second));
         assert_eq!(decoded.list_standalone_seals().last(), Some(&find_seal(expected_second)));
     }
 }

@@ -186,18 +186,18 @@ fn lists_both_branches_of_a_fork_and_each_duplicate_once() {
 
 #[test]
 fn shows_unsealed_and_revoked_entries_without_coverage() {
-    let mut wreck = Robot::start("wreck");
-    wreck.anchor(at(1000));
-    wreck.record(at(2000), Input::new("impact"));
-    wreck.record(at(9000), Input::new("last"));
-    wreck.offline_until = at(40_000);
-    wreck.salvage();
+    let mut destroyed_robot = Robot::start("wreck");
+    destroyed_robot.anchor(at(1000));
+    destroyed_robot.record(at(2000), Input::new("impact"));
+    destroyed_robot.record(at(9000), Input::new("last"));
+    destroyed_robot.offline_until = at(40_000);
+    destroyed_robot.salvage();
     let mut revoked = Robot::start("revoked");
     revoked.anchor(at(1000));
     revoked.record(at(3000), Input::new("suspect"));
     revoked.anchor(at(9000));
     revoked.segments.last_mut().unwrap().class = StreamClass::AfterRevocation;
-    let answer = evaluate_all(&[wreck, revoked], select(1500, 5000));
+    let answer = evaluate_all(&[destroyed_robot, revoked], select(1500, 5000));
     let marks: Vec<_> =
         answer.events().map(|event| (event.event_type(), event.is_unsealed(), event.is_after_revocation())).collect();
     assert_eq!(marks, [("impact", true, false), ("suspect", false, true)]);

@@ -1,7 +1,7 @@
 //! Which entries date an event or a declared loss.
 
 use cbb_causality::RelationKind;
-use cbb_evidence::{DecodeOptions, Interval, Placement, Reason, RobotEvidence, assemble, decode_robot};
+use cbb_evidence::{DecodeOptions, Interval, Placement, Reason, RobotEvidence, align_with_log, assemble, decode_robot};
 use cbb_format::system::SystemEvent;
 use cbb_format::{EntryDelay, FindingKind};
 
@@ -209,7 +209,7 @@ fn alignment_cuts_no_record_of_another_branch() {
     let (header, leaves) = (create_header(select(0, 2000)), list_leaves(&robot));
     let evidence = RobotEvidence { segments: robot.segments[..3].to_vec(), ..RobotEvidence::new(robot.record) };
     let mut decoded = decode_robot(&header, evidence, DecodeOptions::default()).unwrap();
-    decoded.align_with_log(&header, &leaves, vec![robot.segments[3].clone(), other.segments[2].clone()]).unwrap();
+    align_with_log(&mut decoded, &header, &leaves, vec![robot.segments[3].clone(), other.segments[2].clone()]).unwrap();
     let answer = assemble(header, vec![decoded]).unwrap();
     assert!(answer.loaded_events().all(|event| !event.is_unsealed()));
     assert_eq!(answer.loaded_events().filter(|event| event.event_type() == "tick").count(), 2);
@@ -235,7 +235,7 @@ fn alignment_raises_the_receipts_of_a_trunk_that_joins_the_run_of_an_unlogged_br
     let evidence = RobotEvidence { segments, ..RobotEvidence::new(robot.record) };
     let mut decoded = decode_robot(&header, evidence, DecodeOptions::default()).unwrap();
 
-    decoded.align_with_log(&header, &leaves, Vec::new()).unwrap();
+    align_with_log(&mut decoded, &header, &leaves, Vec::new()).unwrap();
 
     let answer = assemble(header, vec![decoded]).unwrap();
     let get_latest = |name| answer.events().find(|event| event.event_type() == name).unwrap().interval().latest;

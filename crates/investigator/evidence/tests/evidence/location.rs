@@ -51,8 +51,9 @@ pub fn record_locations() -> Vec<Robot> {
         ("undrawn-zone", &[(1000, Some("undrawn"), None)]),
         ("undrawn-zone-with-pose", &[(1000, Some("undrawn"), Some(50))]),
     ];
-    let mut robots =
-        Vec::from_iter(cases.iter().map(|(name, reports)| create_robot(name, |it| record_reports(it, reports, &[]))));
+    let mut robots = Vec::from_iter(
+        cases.iter().map(|(name, reports)| create_robot(name, |robot| record_reports(robot, reports, &[]))),
+    );
     for (name, x) in [("bridge", 2), ("bridge-outside", 40)] {
         let reports = [(1000, None, Some(x)), (2000, None, Some(50)), (11_000, None, Some(50))];
         robots.push(create_robot(name, |robot| record_reports(robot, &reports, &["acme/1", "acme/2", "acme/2"])));
@@ -106,9 +107,9 @@ fn area_added_to_an_answer_selects_a_robot_whose_next_pose_is_not_loaded() {
             ("next-pose-unloaded", &[(9000, None, Some(-30))]),
             ("zone-only", &[(9000, Some("office"), None)]),
         ];
-        let robots = cases.map(|(name, reports)| create_robot(name, |it| record_reports(it, reports, &[])));
+        let robots = cases.map(|(name, reports)| create_robot(name, |robot| record_reports(robot, reports, &[])));
         // The loaded pose after the window follows a hole, which has a pose on the other side of the area.
-        let mut cited = create_robot("pose-after-hole", |it| record_reports(it, &[(9000, None, Some(-30))], &[]));
+        let mut cited = create_robot("pose-after-hole", |robot| record_reports(robot, &[(9000, None, Some(-30))], &[]));
         for (time, x) in [(31_000, 50), (32_000, -30)] {
             cited.seal();
             record_reports(&mut cited, &[(time, None, Some(x))], &[]);
@@ -144,7 +145,8 @@ fn answer_has_the_last_pose_of_each_selected_robot_and_vehicle() {
     let robots = to_strings(&["bridge", "left-earlier", "new-chain", "restarted"]);
     let answer = evaluate_all(&record_locations(), Selection { robots, ..select_dock() });
     assert_eq!(answer.get_summary().selected, ["bridge", "new-chain", "restarted"]);
-    let poses = answer.get_summary().last_poses.iter().map(|it| (&*it.robot, it.vehicle.as_deref(), it.pose.x_mm));
+    let poses =
+        answer.get_summary().last_poses.iter().map(|pose| (&*pose.robot, pose.vehicle.as_deref(), pose.pose.x_mm));
     let expected = [("bridge", Some("acme/1"), 2000), ("bridge", Some("acme/2"), 50_000), ("restarted", None, 2000)];
     assert_eq!(Vec::from_iter(poses), expected);
 }
@@ -167,7 +169,7 @@ fn last_pose_of_an_earlier_chain_does_not_replace_a_lost_one() {
         successor.anchor(at(30_000));
         robot.add_chain(successor, at(2100));
         let answer = evaluate_all(&[robot], select(10_000, 14_000));
-        assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm)), expected);
+        assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|pose| pose.pose.x_mm)), expected);
     }
 }
 
@@ -182,7 +184,7 @@ fn new_chain_before_the_window_ends_the_last_pose() {
         successor.anchor(at(30_000));
         robot.add_chain(successor, at(registered_at));
         let answer = evaluate_all(&[robot], select(10_000, 14_000));
-        let actual = Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm));
+        let actual = Vec::from_iter(answer.get_summary().last_poses.iter().map(|pose| pose.pose.x_mm));
         assert_eq!(actual, expected, "start={start} registered_at={registered_at}");
     }
 }
@@ -201,7 +203,7 @@ fn last_pose_of_an_unanchored_chain_replaces_that_of_an_earlier_chain() {
     successor.anchor(at(30_000));
     robot.add_chain(successor, at(5100));
     let answer = evaluate_all(&[robot], select(10_000, 14_000));
-    assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|it| it.pose.x_mm)), [50_000]);
+    assert_eq!(Vec::from_iter(answer.get_summary().last_poses.iter().map(|pose| pose.pose.x_mm)), [50_000]);
 }
 
 #[test]
@@ -217,7 +219,8 @@ fn answer_has_no_last_pose_that_an_unloaded_entry_can_have_replaced() {
             }
         });
         let answer = evaluate_all(&[bridge], select(10_000, 14_000));
-        let poses = answer.get_summary().last_poses.iter().map(|it| (it.vehicle.as_deref().unwrap(), it.pose.x_mm));
+        let poses =
+            answer.get_summary().last_poses.iter().map(|pose| (pose.vehicle.as_deref().unwrap(), pose.pose.x_mm));
         assert_eq!(Vec::from_iter(poses), expected);
     }
 }
@@ -260,7 +263,7 @@ fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
             }
         });
         let find_record = |needs_proof| find_presence_record(&robot, select_dock(), needs_proof);
-        assert_eq!(find_record(false).is_some_and(|it| it.indexed_absence.unwrap().is_conclusive), is_outside);
+        assert_eq!(find_record(false).is_some_and(|record| record.indexed_absence.unwrap().is_conclusive), is_outside);
         assert_eq!(find_record(true), None);
     }
 }
@@ -275,7 +278,7 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
         let robot = create_robot("cart", |robot| record_reports(robot, &reports, &[]));
         let mut block = summarize(&robot.segments[1]);
         robot.segments[2..].iter().for_each(|segment| block.merge(&summarize(segment)));
-        assert!(regions[0].needs_poses(&block));
+        assert!(regions[0].needs_poses("") && block.zones.contains(&cbb_format::NameHash::new("")));
         let planner = PresencePlanner {
             summaries: &[&block],
             narrowed: &narrow_window(&[&block], window, &policy),
@@ -291,7 +294,7 @@ fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
         let record =
             planner.find_record(|sequence| read_seal(&robot, sequence).ok_or(()), |_, _| Err(()), |_| Err(())).unwrap();
         assert_eq!(
-            record.map(|it| (it.holes, it.indexed_absence)),
+            record.map(|record| (record.holes, record.indexed_absence)),
             has_plan.then_some((vec![], None)),
             "zone={zone} first_x={first_x}"
         );

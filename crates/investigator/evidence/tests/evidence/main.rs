@@ -11,6 +11,7 @@ mod random_fleet;
 mod recorder;
 mod robot;
 mod service;
+mod suspension;
 mod tampering;
 mod unanchored;
 mod vectors;

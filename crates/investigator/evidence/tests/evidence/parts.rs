@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use cbb_evidence::{
     BundleContents, BundleWriter, DecodeOptions, EvidenceHeader, EvidenceSegment, ExportInfo, Redaction, RobotEvidence,
-    Selection, Serial, StreamCriteria, StreamPlanner, StreamedEntries, assemble_unordered, decode_robot,
-    encode_proofs_section, encode_registry_section, encode_robot_section, read_bundle,
+    Selection, Serial, StreamCriteria, StreamPlanner, StreamedEntries, StrippedSegment, Stripper, align_with_log,
+    assemble_unordered, decode_robot, encode_proofs_section, encode_registry_section, encode_robot_section,
+    read_bundle,
 };
 use cbb_format::{
     Compression, DecodedSegment, Hash, Payload, SALT_RUN_LENGTH, SegmentBuilder, SequenceRange, SequenceSet,
@@ -49,10 +50,11 @@ pub fn record_cart(name: &str, event_count: i64) -> Robot {
 fn plan_stream(header: &EvidenceHeader, robot: &Robot, segments: &[EvidenceSegment]) -> Option<StreamedEntries> {
     let criteria = StreamCriteria {
         window: header.selection.window(),
-        selected_window: header.selection.window(),
+
         types: header.selection.types.clone(),
         include_system: header.selection.include_system,
         regions: header.get_area().list_regions().iter().map(|region| region.to_event_region()).collect(),
+        is_settled: false,
         needs_rare_citations: true,
         digest_secret: DIGEST_SECRET,
     };
@@ -68,6 +70,7 @@ fn plan_stream(header: &EvidenceHeader, robot: &Robot, segments: &[EvidenceSegme
 
 /// Exports the entries of the witnessed bundle `file` again, as a node does. Returns the preamble and the sections,
 /// and the number of streamed entries. With an odd `plan_id`, the node also decodes some of those.
+/// If `plan_id` leaves 2 when divided by 4, the node gets no payload of the other entries either.
 pub fn export_streamed(robots: &[Robot], file: &[u8], redaction: Redaction, plan_id: u8) -> (Vec<Bytes>, u64) {
     let BundleContents { evidence, log_proofs, manifest, .. } = read_contents(file);
     let (header, key) = (&evidence.header, derive_key("recorder"));
@@ -75,17 +78,28 @@ pub fn export_streamed(robots: &[Robot], file: &[u8], redaction: Redaction, plan
     let decode = |evidence: RobotEvidence| {
         let (robot, options) = (find_robot(&evidence.record.name), DecodeOptions::default());
         let held = SequenceSet::from_iter(evidence.segments.iter().map(|segment| parse(segment).sequences));
-        let stored = Vec::from_iter(robot.segments.iter().filter(|it| held.overlaps(parse(it).sequences)).cloned());
+        let stored =
+            Vec::from_iter(robot.segments.iter().filter(|segment| held.overlaps(parse(segment).sequences)).cloned());
         if let Some(entries) = plan_stream(header, robot, &stored).filter(|_| evidence.presence.is_none()) {
             let is_decoded = |(index, segment): &(usize, EvidenceSegment)| {
                 !entries.get_sequences().overlaps(parse(segment).sequences) || (plan_id % 2 == 1 && index % 3 == 0)
             };
-            let segments = stored.into_iter().enumerate().filter(is_decoded).map(|(_, segment)| segment).collect();
+            let segments = stored.into_iter().enumerate().filter(is_decoded);
+            let mut records = Vec::from_iter(segments.map(|(_, segment)| create_record(&segment)));
+            let stripper =
+                Stripper::new(&[], header.selection.window(), &robot.record.get_clock_policy(header), Some(Vec::new()));
+            let saved = SequenceSet::from_iter((plan_id % 4 == 2).then_some(SequenceRange::ALL));
+            let stripped = stripper.strip_records(&mut records, &saved).unwrap();
+            let sequences = SequenceSet::from_iter(stripped.iter().map(|segment| segment.sequences));
+            let whole = records.iter().map(|record| EvidenceSegment::from_record(record, true));
+            let segments = whole.chain(stripped.into_iter().map(StrippedSegment::into_evidence)).collect();
             let mut decoded = decode_robot(header, RobotEvidence { segments, ..evidence.clone() }, options).unwrap();
-            decoded.add_streamed(header, entries).unwrap();
+            decoded.add_stripped(entries.get_stream(), sequences);
+            decoded.add_streamed(entries);
+            decoded.add_batches(header, Vec::new()).unwrap();
             let leaves = log_proofs.iter_leaves().filter(|leaf| leaf.chain == robot.get_chain().0);
-            decoded.align_with_log(header, &Vec::from_iter(leaves.copied()), Vec::new()).unwrap();
-            if !decoded.remove_invalid_streamed(header).unwrap() {
+            align_with_log(&mut decoded, header, &Vec::from_iter(leaves.copied()), Vec::new()).unwrap();
+            if decoded.remove_invalid_streamed(header).unwrap().is_none() {
                 return decoded;
             }
         }
@@ -102,17 +116,25 @@ pub fn export_streamed(robots: &[Robot], file: &[u8], redaction: Redaction, plan
     }
 
     let (mut ids, mut pieces, mut streamed_count) = (Vec::new(), vec![BundleWriter::new().start()], 0);
-    for (robot, entries) in answer.get_robots().iter().filter_map(|it| Some((it.get_record(), it.get_streamed()?))) {
-        let records = Vec::from_iter(find_robot(&robot.name).segments.iter().map(create_record));
-        for section in entries.list_sections(&robot.name, &redaction) {
-            ids.push(cbb_crypto::sha256(&[&[plan_id], &ids.len().to_le_bytes()]));
-            pieces.push(section.encode(ids[ids.len() - 1], &records, &key).unwrap());
-        }
+    let mut sections = answer.list_stripped_sections(&redaction);
+    for (robot, entries) in
+        answer.get_robots().iter().filter_map(|robot| Some((robot.get_record(), robot.get_streamed()?)))
+    {
+        sections.extend(entries.list_sections(&robot.name, &redaction));
         streamed_count += entries.get_sequences().get_count();
+    }
+    for section in sections {
+        let robot = robots.iter().find(|robot| robot.get_chain() == section.stream.chain).unwrap();
+        ids.push(cbb_crypto::sha256(&[&[plan_id], &ids.len().to_le_bytes()]));
+        pieces.push(
+            section
+                .encode(ids[ids.len() - 1], &Vec::from_iter(robot.segments.iter().map(create_record)), &key)
+                .unwrap(),
+        );
     }
     let mut writer = BundleWriter::with_parts(ids);
     let sections =
-        (0..answer.get_robots().len()).filter_map(|it| encode_robot_section(&answer, it, &redaction).unwrap());
+        (0..answer.get_robots().len()).filter_map(|index| encode_robot_section(&answer, index, &redaction).unwrap());
     let sections = sections.chain([encode_registry_section(&answer), encode_proofs_section(&log_proofs)]);
     pieces.extend(sections.map(|section| writer.add(section)));
     pieces.push(writer.finish(&answer, ExportInfo { redaction, ..manifest.export }, &key));
@@ -225,12 +247,14 @@ fn streamed_entries_of_another_branch_are_not_confirmed() {
         (record_cart("cart", 400), record_cart("cart", 402), create_header(select(500, 3500)));
     for (source, is_invalid) in [(&robot, false), (&other_branch, true)] {
         let entries = plan_stream(&header, source, &source.segments).unwrap();
-        let segments = robot.segments.iter().filter(|it| !entries.get_sequences().overlaps(parse(it).sequences));
+        let segments =
+            robot.segments.iter().filter(|segment| !entries.get_sequences().overlaps(parse(segment).sequences));
         let evidence =
             RobotEvidence { segments: segments.cloned().collect(), ..RobotEvidence::new(robot.record.clone()) };
         let mut decoded = decode_robot(&header, evidence, DecodeOptions::default()).unwrap();
-        decoded.add_streamed(&header, entries).unwrap();
-        assert_eq!(decoded.remove_invalid_streamed(&header).unwrap(), is_invalid);
+        decoded.add_streamed(entries);
+        decoded.add_batches(&header, Vec::new()).unwrap();
+        assert_eq!(decoded.remove_invalid_streamed(&header).unwrap().is_some(), is_invalid);
         assert_eq!(decoded.is_incomplete(), is_invalid);
     }
 }
@@ -247,7 +271,10 @@ pub fn check_seeds(file: &[u8]) -> usize {
         }
     }
     for &(chain, boot, first) in &seeded_runs {
-        assert!((first..first + SALT_RUN_LENGTH).all(|it| payloads.contains(&(chain, boot, it))), "first={first}");
+        assert!(
+            (first..first + SALT_RUN_LENGTH).all(|sequence| payloads.contains(&(chain, boot, sequence))),
+            "first={first}"
+        );
     }
     seeded_runs.len()
 }

@@ -121,7 +121,8 @@ fn check_without_unlisted_segments(complete: &Answer, robots: &[Robot]) {
             || event.time_basis() != TimeBasis::Estimated
             || span.overlaps(selection.window().add_max_delay())
     };
-    let needed = BTreeSet::from_iter(complete.loaded_events().filter(is_needed).map(|it| (it.chain(), it.sequence())));
+    let needed =
+        BTreeSet::from_iter(complete.loaded_events().filter(is_needed).map(|event| (event.chain(), event.sequence())));
     let mut robots = robots.to_vec();
     for robot in &mut robots {
         let chain = robot.get_chain();

@@ -10,7 +10,8 @@ use cbb_crypto::sha256;
 use cbb_evidence::{
     Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, LoggedMap,
     Redaction, RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle,
-    VerifyError, ZoneMap, assemble, decode_robot, evaluate, list_context_targets, verify_bundle, write_bundle,
+    VerifyError, ZoneMap, align_with_log, assemble, decode_robot, evaluate, list_context_targets, list_leaf_end_seals,
+    list_leaf_remainders, list_runs, replace_presence_seals, verify_bundle, write_bundle,
 };
 use cbb_format::system::SystemEvent;
 use cbb_format::{
@@ -52,7 +53,8 @@ pub fn create_map() -> ZoneMap {
         ("office", 60, 70),
     ];
     let draw = |(name, left, right): (&str, i64, i64)| {
-        let ring = [[left, -100], [right, -100], [right, 100], [left, 100]].map(|point| point.map(|it| it * 1000));
+        let ring =
+            [[left, -100], [right, -100], [right, 100], [left, 100]].map(|point| point.map(|point| point * 1000));
         (name.to_owned(), vec![vec![ring.to_vec()].try_into().unwrap()])
     };
     ZoneMap::new(zones.map(draw).into())
@@ -75,7 +77,9 @@ pub fn create_header(selection: Selection) -> EvidenceHeader {
         attested_holes: Default::default(),
         unknown_types: Vec::new(),
         path: Vec::new(),
+        unreadable_payload_robots: Vec::new(),
         gathered_selection: None,
+        deferred_payloads: Default::default(),
     }
 }
 
@@ -160,7 +164,9 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         needs_proof: true,
     };
     let is_on_shutdown = |seal: &Seal| {
-        summaries.iter().any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
+        summaries.iter().any(|summary| {
+            summary.range.last_hash == seal.body.hash && summary.flags.intersects(SummaryFlags::SHUTDOWN)
+        })
     };
     if let Ok(Some(presence)) = planner.find_record(
         |sequence| read_seal(robot, sequence).ok_or(()),
@@ -288,23 +294,21 @@ pub fn export_witnessed(robots: &[Robot], selection: Selection) -> Vec<u8> {
     let mut decoded = gather_robots(&header, robots);
     let mut all_leaves = Vec::new();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
-        let (runs, mut leaves) = (decoded.list_runs(&header), list_leaves(robot));
+        let (runs, mut leaves) = (list_runs(decoded, &header), list_leaves(robot));
         leaves.retain(|leaf| {
             let sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
             runs.iter().any(|run| run.sequences.intersect(&sequences).is_some())
                 || decoded.list_standalone_seals().any(|seal| sequences.contains(seal.body.sequence))
         });
-        let seals: Vec<Seal> = decoded
-            .list_leaf_end_seals(&leaves)
+        let seals: Vec<Seal> = list_leaf_end_seals(decoded, &leaves)
             .into_iter()
             .filter_map(|sequence| read_seal(robot, sequence))
             .collect();
-        assert!(decoded.replace_presence_seals(&header, &leaves, &seals));
-        let remainders = decoded
-            .list_leaf_remainders(&header, &leaves)
+        assert!(replace_presence_seals(decoded, &header, &leaves, &seals));
+        let remainders = list_leaf_remainders(decoded, &header, &leaves)
             .into_iter()
             .flat_map(|range| read_segments(robot, range.sequences));
-        decoded.align_with_log(&header, &leaves, remainders.collect()).unwrap();
+        align_with_log(decoded, &header, &leaves, remainders.collect()).unwrap();
         all_leaves.extend(leaves);
     }
     let proofs = create_proofs(&all_leaves, robots, &["insurer", "regulator"], EXPORT_TIME);

@@ -2,14 +2,14 @@
 
 use cbb_causality::{ClockPolicy, Interval};
 use cbb_crypto::sha256;
-use cbb_evidence::{ChainRecord, EvidenceSegment, Placement, RobotRecord};
+use cbb_evidence::{ChainRecord, DeferredPayload, EvidenceSegment, Placement, RobotRecord};
 use cbb_format::system::{Anchor, ChainHead, Genesis, SystemEvent};
 use cbb_format::{
     Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryDelay, EntryFlags, FleetId, Hash, Header, Name,
-    NodeId, Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass, TimeInterval, Token,
+    NodeId, Payload, Pose, Salt, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass, TimeInterval, Token,
 };
 
-use crate::{MILLISECOND, START};
+use super::{MILLISECOND, START};
 
 pub const FLEET: FleetId = FleetId([7; 16]);
 pub const SITE: &str = "north";
@@ -30,6 +30,7 @@ pub struct Input<'a> {
     pub subjects: &'a [&'a str],
     pub is_retained: bool,
     pub is_observed: bool,
+    pub is_deferred: bool,
     pub delay: EntryDelay,
 }
 
@@ -52,6 +53,7 @@ impl<'a> Input<'a> {
 pub struct Robot {
     pub record: RobotRecord,
     pub segments: Vec<EvidenceSegment>,
+    pub deferred_payloads: Vec<DeferredPayload>,
     /// The error of the wall clock.
     pub wall_offset: i64,
     /// The rate error of the monotonic clock; set it before a boot's first entry.
@@ -107,6 +109,7 @@ impl Robot {
         let mut robot = Self {
             record: RobotRecord { name: name.to_owned(), placements, keys: vec![public_key], ..RobotRecord::default() },
             segments: Vec::new(),
+            deferred_payloads: Vec::new(),
             wall_offset: 0,
             drift_ppm: 0,
             offline_until: 0,
@@ -161,6 +164,7 @@ impl Robot {
             flags: EntryFlags {
                 retained: input.is_retained,
                 observed: input.is_observed,
+                deferred: input.is_deferred,
                 delay: input.delay,
                 urgent: false,
             },
@@ -169,6 +173,14 @@ impl Robot {
         };
         let citations: Vec<Citation> = input.citations.iter().map(|&token| token.into()).collect();
         let subjects: Vec<Name> = input.subjects.iter().map(|&name| name.into()).collect();
+        let mut payload =
+            Payload::Seeded { seed: SaltSeed::derive(self.key.get_seed(), sequence), bytes: input.payload };
+        if input.is_deferred {
+            let salt = Salt::derive_deferred(self.key.get_seed(), sequence);
+            let deferred = DeferredPayload::new(salt, input.payload.to_vec().into());
+            payload = Payload::Redacted { digest: deferred.get_digest() };
+            self.deferred_payloads.push(deferred);
+        }
         let entry = Entry {
             header: self.header,
             event_type: input.event_type,
@@ -176,7 +188,7 @@ impl Robot {
             source: input.source,
             subjects: &subjects,
             citations: &citations,
-            payload: Payload::Seeded { seed: SaltSeed::derive(self.key.get_seed(), sequence), bytes: input.payload },
+            payload,
         };
         let hash = entry.compute_hash(&self.head.hash);
         if is_genesis {

@@ -26,12 +26,16 @@ fn describe_answer(bundle: &VerifiedBundle) -> Value {
     let events = bundle.answer.events().map(|event| {
         json!([event.robot(), event.sequence(), event.is_context(), event.interval().earliest, event.interval().latest])
     });
-    json!({
+    let mut answer = json!({
         "covered": summary.covered,
         "selected": summary.selected,
         "incomplete": incomplete.collect::<Value>(),
         "events": events.collect::<Value>(),
-    })
+    });
+    if !summary.suspended.is_empty() {
+        answer["suspended"] = json!(summary.suspended);
+    }
+    answer
 }
 
 /// Compares every statement about `bundle` with those at `path`, which the other verifier must make too.

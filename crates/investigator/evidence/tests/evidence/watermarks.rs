@@ -27,7 +27,8 @@ impl Robot {
 
     /// Records at `time_ms` a watermark at `watermark_ms`, and seals it.
     pub fn advance_watermark(&mut self, time_ms: i64, watermark_ms: i64) {
-        let [entry_time, time] = [time_ms, watermark_ms].map(|it| self.get_monotonic_time(at(it)).max(0) as u64);
+        let [entry_time, time] =
+            [time_ms, watermark_ms].map(|milliseconds| self.get_monotonic_time(at(milliseconds)).max(0) as u64);
         self.record_system(at(time_ms), &SystemEvent::Watermark(Watermark::new(time, entry_time).unwrap()));
         self.seal();
     }
@@ -35,8 +36,8 @@ impl Robot {
     /// Declares at `time_ms` a loss from `start_ms`.
     pub fn declare_loss(&mut self, time_ms: i64, start_ms: i64, origin: LossOrigin<'_>) {
         let [last_monotonic_time, first_monotonic_time] =
-            [time_ms, start_ms].map(|it| self.get_monotonic_time(at(it)) as u64);
-        let max_age_ns = last_monotonic_time - first_monotonic_time;
+            [time_ms, start_ms].map(|milliseconds| self.get_monotonic_time(at(milliseconds)) as u64);
+        let max_age_ns = last_monotonic_time.wrapping_sub(first_monotonic_time);
         for event in [
             SystemEvent::Loss { first_monotonic_time, max_age_ns, boot_count: 0 },
             SystemEvent::Overflow { refused_count: 0, first_monotonic_time, last_monotonic_time },
@@ -299,8 +300,40 @@ fn late_event_reaches_back_through_its_declared_span_and_contradicts_the_waterma
         (list_spans(&answer), &summary.selected[..]),
         (vec![(Reason::Overflow, 11_000)], &["cart".to_owned()][..])
     );
-    assert_eq!(Vec::from_iter(summary.findings.iter().map(|it| it.kind)), [FindingKind::WatermarkViolation]);
+    assert_eq!(Vec::from_iter(summary.findings.iter().map(|finding| finding.kind)), [FindingKind::WatermarkViolation]);
     assert!(summary.findings[0].detail.contains("\"camera\""), "{}", summary.findings[0].detail);
+}
+
+/// Returns robots with an event from 2 s, 0.3 s and 0.05 s before their enrolment, and one that never has an anchor.
+pub fn record_events_before_enrolment() -> Vec<Robot> {
+    let record_frame = |name, time_ms, delay, is_anchored: bool| {
+        let mut robot = Robot::start(name);
+        if is_anchored {
+            robot.anchor(at(50));
+        }
+        if delay == EntryDelay::MAX {
+            robot.declare_loss(time_ms, -2000, LossOrigin { source: "camera", contradicted_watermark: None });
+        }
+        robot.record(at(time_ms), Input { delay, ..Input::in_zone("frame", "dock-7") });
+        robot.seal();
+        robot
+    };
+    let create_delay = |delay_ms: u64| EntryDelay::from_nanoseconds(delay_ms * 1_000_000);
+    vec![
+        record_frame("declared", 5000, EntryDelay::MAX, true),
+        record_frame("delayed", 100, create_delay(400), true),
+        record_frame("later", 100, create_delay(150), true),
+        record_frame("undated", 5000, create_delay(400), false),
+    ]
+}
+
+#[test]
+fn late_event_from_before_the_enrolment_is_listed() {
+    let answer = evaluate_all(&record_events_before_enrolment(), select(-3000, -100));
+    assert_eq!(Vec::from_iter(answer.events().map(|event| event.robot())), ["delayed", "declared"]);
+    assert_eq!(answer.get_summary().selected, ["declared", "delayed"]);
+    let spans = answer.get_summary().incomplete.iter().filter(|span| span.reason == Reason::Overflow);
+    assert_eq!(Vec::from_iter(spans.map(|span| &span.robot)), ["declared"]);
 }
 
 #[test]
@@ -448,7 +481,8 @@ fn on_each_prefix_a_covered_window_lacks_no_event_and_stays_covered_on_each_rout
             let robots = [prefix];
             let whole = evaluate_all(&robots, select(from_ms, to_ms));
             for answer in [query(&robots, select(from_ms, to_ms)), query(&robots, select_dock(from_ms, to_ms))] {
-                let [actual, expected] = [&answer, &whole].map(|it| (list_spans(it), &it.get_summary().coverage_final));
+                let [actual, expected] =
+                    [&answer, &whole].map(|answer| (list_spans(answer), &answer.get_summary().coverage_final));
                 assert_eq!(actual, expected, "seed={seed} count={count}");
             }
             let is_covered = whole.get_summary().coverage_final.get("cart") == Some(&true);

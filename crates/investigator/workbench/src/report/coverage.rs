@@ -1,8 +1,8 @@
 //! The report's coverage: a short statement before the events, and the full lists in an appendix.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete};
+use cbb_evidence::{Answer, AnswerSummary, FindingRecord, Incomplete, Suspension};
 use cbb_warning::{Severity, is_complete};
 use maud::{Markup, html};
 
@@ -35,7 +35,9 @@ pub fn render_coverage(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
         p.verdict.warning[problem.is_some()] {
             strong { @if let Some(problem) = problem { "▲ " (problem) } @else { "✓ The record is complete." } }
             " Robots covered: " (summary.covered.len()) ", of which elsewhere in the site: " (summary.elsewhere.len())
-            ". Incomplete: " (incomplete_count) ". Findings: " (summary.findings.len()) "."
+            ". Incomplete: " (incomplete_count)
+            @if !summary.suspended.is_empty() { ". Suspended: " (summary.suspended.len()) }
+            ". Findings: " (summary.findings.len()) "."
         }
         @for warning in &summary.warnings {
             @if warning.severity == Severity::Note {
@@ -46,6 +48,7 @@ pub fn render_coverage(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
         }
         (render_missing_spans(spans, summary, clock))
         @if !other_spans.is_empty() { p { "Further missing spans, in the appendix: " (other_spans.len()) "." } }
+        (render_suspensions(&summary.suspensions[..count_leading(summary.suspensions.len())], clock))
         (render_findings(findings))
         @if !other_findings.is_empty() { p { "Further findings, in the appendix: " (other_findings.len()) "." } }
         @if !summary.unlocated.is_empty() {
@@ -62,7 +65,8 @@ pub fn render_appendix(answer: &Answer, clock: &SiteClock) -> Markup {
     let (selection, summary) = (&answer.get_header().selection, answer.get_summary());
     let list_names = |heading, names: &[String]| (heading, names.len(), html! { p { (Untrusted(&names.join(", "))) } });
     let lists = [
-        ("Missing spans", summary.incomplete.len(), render_missing_spans(&summary.incomplete, summary, clock)),
+        ("Missing spans", summary.incomplete.len(), render_span_groups(summary, clock)),
+        ("Suspensions", summary.suspensions.len(), render_suspensions(&summary.suspensions, clock)),
         ("Findings", summary.findings.len(), render_findings(&summary.findings)),
         list_names("Robots of unknown location", &summary.unlocated),
         list_names("Selected robots", &summary.selected),
@@ -87,11 +91,46 @@ fn render_missing_spans(spans: &[Incomplete], summary: &AnswerSummary, clock: &S
                 thead { tr { th { "Robot" } th { "Missing" } th { "Why" } th { "Last zone" } } }
                 @for span in spans {
                     tr {
-                        td { (Untrusted(&span.robot)) }
+                        td.robot { (Untrusted(&span.robot)) }
                         td { (clock.format_near(span.from, summary.from)) " to " (clock.format_near(span.to, summary.from)) }
                         td { (span.reason.describe()) " (" code { (span.reason.as_str()) } ")" }
                         td { (Untrusted(span.last_zone.as_deref().unwrap_or("unknown"))) }
                     }
+                }
+            }
+        }
+    }
+}
+
+/// Renders every missing span, in one paragraph for each reason. Robots with the same span share its times.
+fn render_span_groups(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
+    let mut groups = BTreeMap::<_, BTreeMap<_, Vec<String>>>::new();
+    for span in &summary.incomplete {
+        let zone = span.last_zone.as_ref().map_or(String::new(), |zone| format!(" (last in {zone})"));
+        let spans = groups.entry((span.reason.as_str(), span.reason.describe())).or_default();
+        spans.entry((span.from, span.to)).or_default().push(format!("{}{zone}", span.robot));
+    }
+    html! {
+        @for ((reason, description), spans) in groups {
+            p.spans {
+                strong { (description) " (" code { (reason) } "). " }
+                @for ((from, to), robots) in spans {
+                    span.muted { (clock.format_near(from, summary.from)) " to " (clock.format_near(to, summary.from)) ": " }
+                    (Untrusted(&robots.join(", "))) ". "
+                }
+            }
+        }
+    }
+}
+
+fn render_suspensions(spans: &[Suspension], clock: &SiteClock) -> Markup {
+    html! {
+        @if !spans.is_empty() {
+            p.spans {
+                strong { "Suspended, and so not covered. " }
+                @for span in spans {
+                    (Untrusted(&span.robot)) " "
+                    span.muted { "(by " (Untrusted(&span.suspended_by)) ", " (clock.format_near(span.suspended_at, span.from)) ")" } ". "
                 }
             }
         }

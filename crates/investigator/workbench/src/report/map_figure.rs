@@ -19,6 +19,11 @@ const FIGURE_HEIGHT: f64 = 380.0;
 const MARGIN_M: f64 = 3.0;
 /// Points of a path that are closer than this, in SVG units, are merged.
 const MIN_STEP: f64 = 2.0;
+/// The approximate size of a name's text, in SVG units.
+const CHARACTER_WIDTH: f64 = 6.5;
+const LINE_HEIGHT: f64 = 12.0;
+/// How far below its robot a name may be, in the order of preference.
+const NAME_OFFSETS: [f64; 6] = [20.0, -12.0, 32.0, -24.0, 44.0, -36.0];
 
 type Point = [f64; 2];
 
@@ -26,6 +31,12 @@ struct Trail {
     name: String,
     has_key_event: bool,
     points: Vec<Point>,
+}
+
+impl Trail {
+    fn is_named(&self) -> bool {
+        self.has_key_event || self.points.iter().all(|point| *point == self.points[0])
+    }
 }
 
 /// Maps metres to SVG units, with y upwards.
@@ -76,8 +87,9 @@ fn convert_pose(pose: Pose) -> Point {
 /// Returns the path of each track. It starts at the last pose before the window, which is all that a parked robot has.
 fn list_trails(graph: &Graph<'_>, key_events: &[Event<'_>]) -> Vec<Trail> {
     let last_poses = graph.answer.get_summary().last_poses.iter();
-    let mut starts =
-        BTreeMap::from_iter(last_poses.map(|it| ((&*it.robot, it.vehicle.as_deref()), convert_pose(it.pose))));
+    let mut starts = BTreeMap::from_iter(
+        last_poses.map(|last_pose| ((&*last_pose.robot, last_pose.vehicle.as_deref()), convert_pose(last_pose.pose))),
+    );
     let mut trails = Vec::from_iter(group_by_track(graph).into_iter().map(|(key, ids)| {
         let events = ids.iter().map(|&id| graph.answer.get_event_by_id(id)).filter(|event| !event.is_context());
         let first = graph.answer.get_event_by_id(ids[0]);
@@ -117,7 +129,7 @@ fn arrange_markers(key_events: &[Event<'_>], viewport: &Viewport) -> Vec<(usize,
         let is_inside = |[x, y]: &Point| {
             [(*x, FIGURE_WIDTH), (*y, FIGURE_HEIGHT)]
                 .iter()
-                .all(|(it, end)| (MARKER_RADIUS..=end - MARKER_RADIUS).contains(it))
+                .all(|(coordinate, end)| (MARKER_RADIUS..=end - MARKER_RADIUS).contains(coordinate))
         };
         let is_free =
             |point: &Point| markers.iter().all(|&(_, _, other)| measure_distance(*point, other) > 2.0 * MARKER_RADIUS);
@@ -126,6 +138,26 @@ fn arrange_markers(key_events: &[Event<'_>], viewport: &Viewport) -> Vec<(usize,
         markers.push((index, position, marker.unwrap_or(position)));
     }
     markers
+}
+
+/// Returns the names of the robots with a key event, and then the names of the parked robots. Each name gets a position
+/// at which it covers no other name. A name for which no such position exists is left out.
+fn arrange_names<'a>(trails: &'a [Trail], viewport: &Viewport) -> Vec<(&'a str, Point)> {
+    let get_width = |name: &str| name.chars().count() as f64 * CHARACTER_WIDTH;
+    let mut names: Vec<(&str, Point)> = Vec::new();
+    for trail in trails.iter().rev().filter(|trail| trail.is_named()) {
+        let [x, y] = viewport.project(trail.points[0]);
+        let is_free = |&[x, y]: &Point| {
+            names.iter().all(|(other, [other_x, other_y])| {
+                (y - other_y).abs() >= LINE_HEIGHT
+                    || (x - other_x).abs() >= (get_width(&trail.name) + get_width(other)) / 2.0
+            })
+        };
+        let offsets = &NAME_OFFSETS[..if trail.has_key_event { NAME_OFFSETS.len() } else { 2 }];
+        let position = offsets.iter().map(|offset| [x, y + offset]).find(is_free);
+        names.extend(position.map(|position| (&*trail.name, position)));
+    }
+    names
 }
 
 /// Returns nothing if no robot has a pose.
@@ -147,12 +179,12 @@ pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&V
                 @for outline in &outlines { polyline.zone points=(viewport.format_points(outline)) {} }
                 @for trail in &trails {
                     polyline.trail.key[trail.has_key_event] points=(viewport.format_points(&trail.points)) {}
-                    @if trail.has_key_event || trail.points.iter().all(|point| *point == trail.points[0]) {
+                    @if trail.is_named() {
                         @let [x, y] = viewport.project(trail.points[0]);
                         circle.start cx=(x) cy=(y) r="3" {}
-                        text.name x=(x) y=(y + 20.0) { (Untrusted(&trail.name)) }
                     }
                 }
+                @for (name, [x, y]) in arrange_names(&trails, &viewport) { text.name x=(x) y=(y) { (Untrusted(name)) } }
                 @for (index, [x, y], marker) in arrange_markers(key_events, &viewport).into_iter().rev() {
                     line.leader x1=(x) y1=(y) x2=(marker[0]) y2=(marker[1]) {}
                     (render_marker(index, &key_events[index], marker))
@@ -166,7 +198,7 @@ pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&V
                 } @else {
                     "The question omits the poses of other event types, so any robot can have moved without a path here. "
                 }
-                "The figure is "
+                "A name that would cover another is left out. The figure is "
                 (format!("{:.0}", FIGURE_WIDTH / viewport.scale)) " m wide."
                 @if !outlines.is_empty() { " Dashed outlines are from the site's map, which is not part of the evidence." }
             }

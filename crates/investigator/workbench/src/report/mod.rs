@@ -1,7 +1,10 @@
 //! The printable report of a verified bundle: one HTML file without scripts or outside resources.
 
 mod coverage;
+mod frames;
 mod map_figure;
+mod motion_figure;
+mod narrative;
 mod order_figure;
 mod sections;
 mod text;
@@ -17,7 +20,7 @@ use zip::write::SimpleFileOptions;
 
 use self::text::{SiteClock, Untrusted};
 use crate::graph::Graph;
-use crate::key_events::suggest_key_events;
+use crate::key_events::{choose_focus, suggest_key_events};
 
 /// The most key events that a report lists.
 pub const MAX_REPORT_EVENTS: usize = 100;
@@ -34,6 +37,8 @@ pub struct IncidentReport<'a> {
     pub title: &'a str,
     /// The author's own account, which the report marks as not being evidence.
     pub note: &'a str,
+    /// The event that the report is about; `None` for the most significant urgent one.
+    pub focus: Option<EventId>,
     /// The events to show; `None` for the suggested ones.
     pub key_events: Option<BTreeSet<EventId>>,
     /// The site's map as GeoJSON.
@@ -46,9 +51,16 @@ impl IncidentReport<'_> {
         let answer = &self.bundle.answer;
         let summary = answer.get_summary();
         let (clock, graph) = (SiteClock::new(&summary.time_zone), Graph::new(answer));
-        let events: Vec<Event<'_>> = match &self.key_events {
-            None => suggest_key_events(&graph),
-            Some(ids) => graph.sort_events(ids.iter().copied()),
+        let focus = self.focus.map(|id| answer.get_event_by_id(id));
+        let (focus, events) = match &self.key_events {
+            None => suggest_key_events(&graph, focus),
+            Some(ids) => {
+                let events = graph.sort_events(ids.iter().copied());
+                (
+                    focus.or_else(|| choose_focus(&Vec::from_iter(events.iter().copied().filter(Event::is_urgent)))),
+                    events,
+                )
+            }
         };
         let is_listed = |event: &Event<'_>| events.iter().any(|listed| listed.id() == event.id());
         let other_urgent_count = answer.events().filter(|event| event.is_urgent() && !is_listed(event)).count();
@@ -62,7 +74,7 @@ impl IncidentReport<'_> {
             html lang="en" {
                 head {
                     meta charset="utf-8";
-                    meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
+                    meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'; img-src data:";
                     meta name="viewport" content="width=device-width, initial-scale=1";
                     title { (title) }
                     style { (PreEscaped(include_str!("report.css"))) }
@@ -71,6 +83,12 @@ impl IncidentReport<'_> {
                     p.kicker { "Incident report from the fleet's recorder" }
                     h1 { (title) }
                     @if answer.get_header().path.is_empty() {
+                        @if let Some(focus) = focus {
+                            @if !cbb_warning::is_complete(&summary.warnings) {
+                                p.verdict.warning { "▲ Events can be missing from this account. See Coverage." }
+                            }
+                            (narrative::render_narrative(&graph, focus, &events, &clock)?)
+                        }
                         (sections::render_question(answer, &clock))
                         (coverage::render_coverage(summary, &clock))
                     } @else {
@@ -89,7 +107,7 @@ impl IncidentReport<'_> {
                         }
                     } @else {
                         p {
-                            @if self.key_events.is_none() { "Urgent events, their causes and rare events" }
+                            @if self.key_events.is_none() { "Urgent events, their causes, the other party's decisions and rare events" }
                             @else { "The events that the author chose" }
                             ", in causal order. Only a chain or a citation proves that one came after another; "
                             "position in this list does not."

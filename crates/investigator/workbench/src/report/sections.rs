@@ -1,6 +1,6 @@
 //! The report's text and tables.
 
-use cbb_evidence::{Answer, CitationStatus, Event, EvidenceError, VerifiedBundle};
+use cbb_evidence::{Answer, CitationStatus, Event, EvidenceError, Statement, VerifiedBundle};
 use maud::{Markup, html};
 
 use super::IncidentReport;
@@ -68,7 +68,7 @@ pub fn render_events(answer: &Answer, events: &[Event<'_>], clock: &SiteClock) -
     })
 }
 
-fn list_labels(event: &Event<'_>) -> impl Iterator<Item = String> {
+pub fn list_labels(event: &Event<'_>) -> impl Iterator<Item = String> {
     let labels = [
         (event.is_urgent(), "urgent".to_owned()),
         (event.get_vehicle().is_some(), format!("observed by bridge {}, not signed by the vehicle", event.robot())),
@@ -112,7 +112,11 @@ fn describe_payload(payload: Option<&[u8]>) -> String {
 }
 
 pub fn render_conclusions(bundle: &VerifiedBundle) -> Markup {
-    let report = bundle.create_report();
+    let mut report = bundle.create_report();
+    // The coverage and the appendix have each span already.
+    let span_count = report.missing.extract_if(.., |statement| statement.code == "incomplete").count();
+    let text = format!("Spans in which a robot is incomplete, as listed under Coverage: {span_count}.");
+    report.missing.extend((span_count > 0).then_some(Statement { code: "incomplete", text }));
     let groups = [
         ("Proven", report.proven),
         ("Only attested by the recorder", report.attested),

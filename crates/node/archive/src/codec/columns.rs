@@ -14,6 +14,11 @@ use super::fields::{read_fields, write_fields};
 use super::payloads::{self, Payloads, TypeColumn};
 use super::{BlockCodec, FIELD};
 
+/// As [`KIND_WITHOUT_TEXT`], with zstd in place of packed fields. Only release 0.1.0 wrote it.
+pub(super) const KIND_UNPACKED: u8 = 1;
+/// As [`KIND_COLUMNAR`], without a text section. Only earlier releases wrote it.
+const KIND_WITHOUT_TEXT: u8 = 2;
+pub(super) const KIND_COLUMNAR: u8 = 3;
 /// This many records are hashed together, which fills the SIMD lanes.
 const HASH_BATCH_RECORDS: usize = 16;
 /// A row of a rebuilt segment states its payload's length, which takes at most this many more bytes than a zero.
@@ -146,11 +151,11 @@ pub(super) struct Columns {
 }
 
 impl Columns {
-    pub(super) fn read(body: &[u8], has_packed_fields: bool) -> Result<Self, FormatError> {
+    pub(super) fn read(body: &[u8], kind: u8) -> Result<Self, FormatError> {
         let mut reader = Reader::new(FIELD, body);
-        let (layout, header_segment) = match has_packed_fields {
-            true => read_fields(&mut reader)?,
-            false => (read_compressed(&mut reader)?, read_compressed(&mut reader)?),
+        let (layout, header_segment) = match kind {
+            KIND_UNPACKED => (read_compressed(&mut reader)?, read_compressed(&mut reader)?),
+            _ => read_fields(&mut reader)?,
         };
         let layout: Layout = postcard::from_bytes(&layout).map_err(|error| FormatError::malformed(FIELD, error))?;
         let header_segment = Segment::parse(header_segment.into())?;
@@ -162,7 +167,7 @@ impl Columns {
         headers.iter_entries().for_each(|entry| types.push(entry.event_type));
         let seals = layout.records.iter().flat_map(|row| &row.seals);
         let signatures = seals.map(|_| reader.read_array().map(Signature)).collect::<Result<_, _>>()?;
-        let payloads = Payloads::read(&mut reader, &types, &layout.payload_lengths)?;
+        let payloads = Payloads::read(&mut reader, &types, &layout.payload_lengths, kind > KIND_WITHOUT_TEXT)?;
         reader.finish().map(|()| Self { layout, header_segment, headers, signatures, payloads })
     }
 
@@ -269,13 +274,13 @@ mod tests {
         let (records, codec) = (TestChain::generate(1, 12).build_records(4), BlockCodec::new(DIGEST_SECRET));
         let inputs = decode_inputs(&records).unwrap();
         let mut body = codec.encode_columns(&inputs).unwrap();
-        let columns = Columns::read(&body, true).unwrap();
+        let columns = Columns::read(&body, KIND_COLUMNAR).unwrap();
         assert!(columns.matches_inputs(&inputs));
         let (expected, mut mismatch_count) = (codec.rebuild_records(&columns).unwrap(), 0);
         assert!(expected.iter().map(StoredRecord::get_summary).eq(records.iter().map(StoredRecord::get_summary)));
         for bit in 0..body.len() * 8 {
             body[bit / 8] ^= 1 << (bit % 8);
-            match Columns::read(&body, true) {
+            match Columns::read(&body, KIND_COLUMNAR) {
                 Ok(columns) if columns.matches_inputs(&inputs) => {
                     assert!(codec.rebuild_records(&columns).unwrap() == expected, "bit={bit}");
                 }

@@ -12,7 +12,7 @@ use zstd::zstd_safe::{CParameter, compress_bound};
 
 use super::FIELD;
 
-/// The level of records for which a higher one gains little. `journal/codec-and-dictionary.md` has the measurements.
+/// The level of records for which a higher one gains little. `journal/decisions/codec-and-dictionary.md` has the measurements.
 pub(super) const FAST_LEVEL: i32 = 1;
 /// The hash table of [`FAST_LEVEL`] then fits the first-level cache.
 const FAST_HASH_LOG: u32 = 13;

@@ -1,5 +1,5 @@
 //! Packs a block's header segment and layout field by field, which takes a third less than zstd does
-//! (`journal/archive-speed.md`). Integers are range coded, and names, hashes and salts go through zstd.
+//! (`journal/decisions/archive-speed.md`). Integers are range coded, and names, hashes and salts go through zstd.
 //!
 //! Packing and unpacking walk the same grammar, and differ only in their [`Transfer`].
 
@@ -11,7 +11,7 @@ use cbb_format::row_flags as flags;
 
 use super::FIELD;
 use super::compression::{FAST_LEVEL, read_compressed, write_compressed};
-use super::range_coder::{Decoder, Encoder, Model};
+use super::range_coder::{Decoder, Encoder, Model, decode_zigzag, encode_zigzag, read_parts};
 
 /// The first types of a block each have their own models.
 const CONTEXT_COUNT: usize = 8;
@@ -44,14 +44,6 @@ enum Prediction {
     Unsigned(u64),
     /// The expected value of a zigzag varint.
     Signed(i64),
-}
-
-fn encode_zigzag(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)) as u64
-}
-
-fn decode_zigzag(varint: u64) -> i64 {
-    (varint >> 1) as i64 ^ -((varint & 1) as i64)
 }
 
 /// Copies values between their plain and their packed form. `None` means that the source is malformed.
@@ -251,18 +243,14 @@ pub(super) fn write_fields(header_segment: &[u8], layout: &[u8], output: &mut Ve
     packer.plain = Reader::new(FIELD, layout);
     packer.copy_layout(&contexts)?;
     write_compressed(&packer.bytes, FAST_LEVEL, output);
-    for part in packer.integers.finish() {
-        output.put_varint(part.len() as u64);
-        output.put_slice(&part);
-    }
+    packer.integers.append_to(output);
     Some(())
 }
 
 /// Returns the layout and the header segment that [`write_fields`] wrote.
 pub(super) fn read_fields(reader: &mut Reader<'_>) -> Result<(Vec<u8>, Vec<u8>), FormatError> {
     let bytes = read_compressed(reader)?;
-    let mut read_part = || reader.read_count(FIELD, usize::MAX).and_then(|length| reader.read_bytes(length));
-    let integers = [read_part()?, read_part()?];
+    let integers = read_parts(reader)?;
     let length = integers[0].len() + integers[1].len();
     let unpack = || {
         let mut unpacker = Unpacker {
@@ -305,6 +293,7 @@ mod tests {
                     urgent: is_set(2),
                     retained: is_set(3),
                     observed: is_set(4),
+                    deferred: is_set(0) && is_set(1),
                     delay: if is_set(5) { EntryDelay::MAX } else { EntryDelay::ZERO },
                 },
                 pose: is_set(5).then_some(Pose { x_mm: value as i32, y_mm: i32::MIN, heading: -1 }),

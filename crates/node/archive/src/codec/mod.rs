@@ -11,21 +11,20 @@ mod compression;
 mod fields;
 mod payloads;
 mod range_coder;
+mod text_numbers;
+mod word_arrays;
 
 use bytes::{Buf, Bytes};
 use cbb_format::codec::{compute_checksum, verify_checksum};
 use cbb_format::limits::MAX_SEGMENT_ENTRIES;
 use cbb_format::{FormatError, Segment, StoredRecord};
 use cbb_storage::cold::ColdBlock;
-use columns::{Columns, Input, decode_inputs};
+use columns::{Columns, Input, KIND_COLUMNAR, KIND_UNPACKED, decode_inputs};
 use compression::FAST_LEVEL;
 
 const FIELD: &str = "cold block";
 /// Concatenated stored records: tombstones, and whatever the columnar kind does not reproduce.
 const KIND_VERBATIM: u8 = 0;
-/// As [`KIND_COLUMNAR`], with zstd in place of packed fields. Only release 0.1.0 wrote it.
-const KIND_UNPACKED: u8 = 1;
-const KIND_COLUMNAR: u8 = 2;
 /// A smaller block continues across a zone change.
 const MIN_ZONE_INTERVAL_BLOCK_BYTES: usize = 16 << 10;
 /// The configured level is used if it saves this share of a sample, which is taken only if it is a
@@ -43,8 +42,8 @@ pub struct BlockCodec {
     pub level: i32,
     /// Records are merged into a block up to this many uncompressed bytes.
     pub block_bytes: usize,
-    /// Whether payloads of one type and length may be stored column by column.
-    pub transposes: bool,
+    /// Whether payloads may be rearranged before their compression. Only a benchmark turns that off.
+    pub transforms: bool,
 }
 
 fn finish_block(kind: u8, body: &[u8]) -> Vec<u8> {
@@ -57,7 +56,7 @@ fn finish_block(kind: u8, body: &[u8]) -> Vec<u8> {
 impl BlockCodec {
     /// Returns the default settings.
     pub fn new(digest_secret: u64) -> Self {
-        Self { digest_secret, level: 3, block_bytes: 512 << 10, transposes: true }
+        Self { digest_secret, level: 3, block_bytes: 512 << 10, transforms: true }
     }
 
     /// Encodes `records`, which are of one branch and in ascending order. Each block has been
@@ -99,7 +98,7 @@ impl BlockCodec {
 
     fn choose_level(&self, groups: &[Vec<StoredRecord>]) -> i32 {
         let sum_payloads =
-            |group: &Vec<StoredRecord>| group.iter().map(|it| it.get_summary().payload_bytes).sum::<u64>();
+            |group: &Vec<StoredRecord>| group.iter().map(|record| record.get_summary().payload_bytes).sum::<u64>();
         let is_large = groups.iter().map(sum_payloads).sum::<u64>() >= MIN_SAMPLED_BYTES;
         let Some(group) = groups.iter().max_by_key(|group| sum_payloads(group)).filter(|_| is_large) else {
             return self.level.min(FAST_LEVEL);
@@ -116,7 +115,7 @@ impl BlockCodec {
     fn encode_block(&self, records: Vec<StoredRecord>) -> ColdBlock {
         let encode = |inputs: Vec<Input<'_>>| {
             let body = self.encode_columns(&inputs)?;
-            Columns::read(&body, true).is_ok_and(|columns| columns.matches_inputs(&inputs)).then_some(body)
+            Columns::read(&body, KIND_COLUMNAR).is_ok_and(|columns| columns.matches_inputs(&inputs)).then_some(body)
         };
         let bytes = match decode_inputs(&records).ok().and_then(encode) {
             Some(body) => finish_block(KIND_COLUMNAR, &body),
@@ -137,9 +136,7 @@ impl BlockCodec {
         verify_checksum(FIELD, &body, checksum)?;
         match body.try_get_u8().map_err(describe_truncation)? {
             KIND_VERBATIM => StoredRecord::parse_all(&body),
-            kind @ (KIND_UNPACKED | KIND_COLUMNAR) => {
-                self.rebuild_records(&Columns::read(&body, kind == KIND_COLUMNAR)?)
-            }
+            kind @ KIND_UNPACKED..=KIND_COLUMNAR => self.rebuild_records(&Columns::read(&body, kind)?),
             actual => {
                 Err(FormatError::UnsupportedVersion { field: "cold block kind", actual, supported: KIND_COLUMNAR })
             }

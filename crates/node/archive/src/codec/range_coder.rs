@@ -3,6 +3,12 @@
 //! An integer is a symbol, which is its length in bits or says that it repeats its predecessor, and its lower
 //! bits, which are stored as they are. Every constant here is part of the archive's format.
 
+use bytes::BufMut;
+use cbb_format::FormatError;
+use cbb_format::codec::{Reader, WriteExt};
+
+use super::FIELD;
+
 const SYMBOL_COUNT: usize = 32;
 /// The symbol of every longer integer. Its length follows.
 const LONG_SYMBOL: u32 = 30;
@@ -43,6 +49,33 @@ static TARGET_ENDS: [Ends; SYMBOL_COUNT] = {
     }
     targets
 };
+
+pub(super) fn encode_zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+pub(super) fn decode_zigzag(varint: u64) -> i64 {
+    (varint >> 1) as i64 ^ -((varint & 1) as i64)
+}
+
+/// Lets one function both encode and decode.
+pub(super) trait IntegerCoder {
+    /// An encoder writes and returns `value`. A decoder ignores it, and returns what it reads.
+    fn code_integer(&mut self, model: &mut Model, value: u64) -> Option<u64>;
+}
+
+impl IntegerCoder for Encoder {
+    fn code_integer(&mut self, model: &mut Model, value: u64) -> Option<u64> {
+        self.write_integer(model, value);
+        Some(value)
+    }
+}
+
+impl IntegerCoder for Decoder<'_> {
+    fn code_integer(&mut self, model: &mut Model, _: u64) -> Option<u64> {
+        self.read_integer(model)
+    }
+}
 
 /// The distribution of one field's integers.
 #[derive(Clone, Copy)]
@@ -129,12 +162,26 @@ impl Encoder {
     }
 
     /// Returns the encoded symbols and the uniform bits.
-    pub fn finish(mut self) -> [Vec<u8>; 2] {
+    fn finish(mut self) -> [Vec<u8>; 2] {
         self.symbols.extend_from_slice(&self.low.to_be_bytes());
         let mut bits = Vec::from_iter(self.words.iter().flat_map(|word| word.to_le_bytes()));
         bits.extend_from_slice(&self.last_word.to_le_bytes()[..self.bit_count.div_ceil(8) as usize]);
         [self.symbols, bits]
     }
+
+    /// Appends the symbols and the uniform bits to `output`, each with its length.
+    pub fn append_to(self, output: &mut Vec<u8>) {
+        for part in self.finish() {
+            output.put_varint(part.len() as u64);
+            output.put_slice(&part);
+        }
+    }
+}
+
+/// Reads the result of [`Encoder::append_to`], for [`Decoder::new`].
+pub(super) fn read_parts<'a>(reader: &mut Reader<'a>) -> Result<[&'a [u8]; 2], FormatError> {
+    let mut read_part = || reader.read_count(FIELD, usize::MAX).and_then(|length| reader.read_bytes(length));
+    Ok([read_part()?, read_part()?])
 }
 
 /// Reads what an [`Encoder`] wrote. Its methods return `None` if the input is truncated or invalid.

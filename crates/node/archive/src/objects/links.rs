@@ -62,7 +62,8 @@ impl ObjectLinks {
         self.link_directory.with_extension("inode")
     }
 
-    /// Returns whether the configured directory is another one than that of the links, if both are known.
+    /// Returns whether `archive_directory` differs from the directory whose objects were linked, or `None` if either
+    /// inode is unknown.
     fn is_archive_replaced(&self) -> Option<bool> {
         let linked_inode = fs::read_to_string(self.get_inode_path()).ok()?;
         Some(fs::metadata(&self.archive_directory).ok()?.ino().to_string() != linked_inode)

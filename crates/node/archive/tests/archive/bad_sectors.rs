@@ -8,72 +8,14 @@ use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
 use cbb_storage::{DamageKind, Priority, StoreConfig};
 use futures::TryStreamExt;
-use futures::stream::BoxStream;
-use object_store::memory::InMemory;
-use object_store::path::Path;
-use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-};
-use parking_lot::Mutex;
+use object_store::ObjectStore;
 
+use crate::faulty_store::FaultyStore;
 use crate::single_node::{SingleShard, open_node_in};
-
-const EIO: i32 = 5;
-const BAD_OFFSET: u64 = 100;
-
-/// Fails the reads of one file that include [`BAD_OFFSET`], as a directory does, until the file is replaced.
-#[derive(Debug, Default)]
-struct DamagedStore {
-    files: InMemory,
-    bad_path: Mutex<Option<Path>>,
-}
-
-impl std::fmt::Display for DamagedStore {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.files.fmt(formatter)
-    }
-}
-
-#[async_trait::async_trait]
-impl ObjectStore for DamagedStore {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.bad_path.lock().take_if(|bad_path| bad_path == path);
-        self.files.put_opts(path, payload, options).await
-    }
-
-    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let (is_head, result) = (options.head, self.files.get_opts(path, options).await?);
-        if !is_head && result.range.contains(&BAD_OFFSET) && self.bad_path.lock().as_ref() == Some(path) {
-            return Err(Error::Generic { store: "directory", source: std::io::Error::from_raw_os_error(EIO).into() });
-        }
-        Ok(result)
-    }
-
-    async fn put_multipart_opts(&self, path: &Path, options: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
-        self.files.put_multipart_opts(path, options).await
-    }
-
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.files.delete_stream(paths)
-    }
-
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.files.list(prefix)
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.files.list_with_delimiter(prefix).await
-    }
-
-    async fn copy_opts(&self, source: &Path, target: &Path, options: CopyOptions) -> Result<()> {
-        self.files.copy_opts(source, target, options).await
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn scrub_rewrites_an_object_its_parity_or_an_entry_with_a_bad_sector() {
-    let (platform, files) = (create_memory_platform(&MemoryFileSystem::default(), 1), Arc::<DamagedStore>::default());
+    let (platform, files) = (create_memory_platform(&MemoryFileSystem::default(), 1), Arc::<FaultyStore>::default());
     let (cluster, backend) =
         (SingleShard { expects_repairs: true, ..SingleShard::default() }, Backend::new_shared(files.clone(), ""));
     let finding_lock = cluster.finding_lock.clone();

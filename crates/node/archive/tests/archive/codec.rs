@@ -17,6 +17,25 @@ fn build_records(round_count: u64) -> Vec<StoredRecord> {
     chain.build_records(100)
 }
 
+fn build_scan_records() -> Vec<StoredRecord> {
+    let mut chain = TestChain::new(0);
+    for scan in 0..60_u32 {
+        let ranges = (0..500).map(|beam| (1000 + beam * 7 + scan * 3 + beam * scan % 5) as f32 / 1000.0);
+        chain.append_event("scan", ranges.flat_map(f32::to_le_bytes).collect());
+    }
+    chain.build_records(100)
+}
+
+fn build_json_records() -> Vec<StoredRecord> {
+    let mut chain = TestChain::new(0);
+    for index in 0..1000 {
+        let [x, y, z] = [377, 1291, 5003].map(|step| f64::from(index * step) / 1000.0);
+        chain.append_event("state", format!(r#"{{"x":{x:.3},"y":{y:.3},"z":{z:.3}}}"#).into_bytes());
+        chain.append_event("state", vec![0, 1]);
+    }
+    chain.build_records(100)
+}
+
 fn encode_block(codec: BlockCodec, records: &[StoredRecord]) -> Bytes {
     let [block] = codec.encode_records(records.to_vec()).try_into().unwrap();
     let mut object = ObjectBuilder::new(1);
@@ -25,16 +44,17 @@ fn encode_block(codec: BlockCodec, records: &[StoredRecord]) -> Bytes {
 }
 
 #[test]
-fn transposition_shrinks_structures_and_keeps_every_hash() {
-    let records = build_records(1000);
-    let [plain_length, transposed_length] = [false, true].map(|transposes| {
-        let codec = BlockCodec { transposes, ..BlockCodec::new(DIGEST_SECRET) };
-        let block = encode_block(codec, &records);
-        let decoded = codec.decode_block(&block).unwrap();
-        assert!(decoded.iter().map(StoredRecord::get_summary).eq(records.iter().map(StoredRecord::get_summary)));
-        block.len()
-    });
-    assert!(transposed_length * 2 < plain_length, "{transposed_length} and {plain_length}");
+fn transforms_shrink_structures_scans_and_json_and_keep_every_hash() {
+    for records in [build_records(1000), build_scan_records(), build_json_records()] {
+        let [plain_length, transformed_length] = [false, true].map(|transforms| {
+            let codec = BlockCodec { transforms, ..BlockCodec::new(DIGEST_SECRET) };
+            let block = encode_block(codec, &records);
+            let decoded = codec.decode_block(&block).unwrap();
+            assert!(decoded.iter().map(StoredRecord::get_summary).eq(records.iter().map(StoredRecord::get_summary)));
+            block.len()
+        });
+        assert!(transformed_length * 2 < plain_length, "{transformed_length} and {plain_length}");
+    }
 }
 
 #[test]

@@ -54,8 +54,10 @@ impl TestNode {
             let (mut decoded, mut sequences) = (DecodedSegment::default(), Vec::new());
             for record in records.into_iter().filter(|record| !record.is_tombstone()) {
                 decoded.decode(&Segment::parse(record.segment).unwrap()).unwrap();
-                let events = decoded.iter_entries().filter(|it| !it.event_type.starts_with("cbb."));
-                sequences.extend(events.filter(|it| it.payload.get_bytes().is_some()).map(|it| it.header.sequence));
+                let events = decoded.iter_entries().filter(|entry| !entry.event_type.starts_with("cbb."));
+                sequences.extend(
+                    events.filter(|entry| entry.payload.get_bytes().is_some()).map(|entry| entry.header.sequence),
+                );
             }
             sequences.iter().copied().min().zip(sequences.iter().copied().max())
         })
@@ -132,7 +134,7 @@ async fn release_of_a_fork_serves_no_copy_that_another_replica_has_received_late
             let count = second.store.count_ancestors(&chain.stream, head, ExpiredHead::Matches, first_sequence, hashes);
             originals.push((run, count.await.unwrap()));
         }
-        let record = expiry.redact_copies(record, &originals, DIGEST_SECRET).unwrap();
+        let (record, _) = expiry.redact_copies(record, &originals, DIGEST_SECRET).unwrap();
         let record = second.set.lock().filter_records(vec![record], DIGEST_SECRET).unwrap().remove(0);
         if !record.get_summary().flags.intersects(cbb_format::SummaryFlags::REDACTED) {
             served.push(record.get_summary().range);
@@ -183,20 +185,44 @@ async fn records_that_one_pass_has_moved_expire_by_the_day_of_their_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the first day of a forked stream is still served")]
-async fn known_issue_records_of_a_fork_expire_with_the_last_one_of_their_pass() {
-    let (chain, set) = (TestChain::generate(0, 200), Arc::<Mutex<ExpirySet>>::default());
+async fn payloads_of_one_extent_expire_by_the_receipts_of_their_records() {
+    let (chain, set) = (TestChain::generate(0, 240), Arc::<Mutex<ExpirySet>>::default());
     let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
-    for (branch, first, day) in [(&chain, 0, 0), (&chain, 100, 2), (&chain.fork_at(190), 100, 2)] {
-        let record = set_receipt(branch.build_record(first, first + 99), chain.time + day * DAY_NS);
+    let get_time = |hour: u64| chain.time + hour as i64 * DAY_NS / 24;
+    for index in 0..3 {
+        let record = set_receipt(chain.build_record(80 * index, 80 * index + 79), get_time(2 * index));
         store.insert(vec![record], Priority::Bulk).await.unwrap();
-        store.flush().await.unwrap();
     }
     archive_records(&store, &archive, Vec::new()).await;
+    assert_eq!(store.list_extents(&chain.stream).await.unwrap().len(), 1);
     let node = TestNode { store, archive, set };
-    node.apply_plan(create_plan(chain.time + DAY_NS)).await;
-    let [_, served] = node.find_payloads(&chain.stream).await;
-    assert_eq!(served, Some((100, 199)), "the first day of a forked stream is still served");
+    for (hour, expected) in [(1, Some((80, 239))), (3, Some((160, 239))), (5, None)] {
+        node.apply_plan(create_plan(get_time(hour))).await;
+        assert_eq!(node.find_payloads(&chain.stream).await, [expected; 2], "hour={hour}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_a_fork_expire_before_the_last_one_of_their_pass() {
+    // In the second row, the blocks of the two branches have different boundaries.
+    for (fork_sequence, other_records) in [(190, &[(100, 199, 2)][..]), (20, &[(0, 119, 0), (120, 199, 2)])] {
+        let (chain, set) = (TestChain::generate(0, 200), Arc::<Mutex<ExpirySet>>::default());
+        let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+        let mut other = chain.fork_at(fork_sequence);
+        other.extend_to(200);
+        for (branch, records) in [(&chain, &[(0, 99, 0), (100, 199, 2)][..]), (&other, other_records)] {
+            for &(first, last, day) in records {
+                let record = set_receipt(branch.build_record(first, last), chain.time + day * DAY_NS);
+                store.insert(vec![record], Priority::Bulk).await.unwrap();
+                store.flush().await.unwrap();
+            }
+        }
+        archive_records(&store, &archive, Vec::new()).await;
+        let node = TestNode { store, archive, set };
+        node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+        let [_, served] = node.find_payloads(&chain.stream).await;
+        assert_eq!(served, Some((100, 199)), "fork_sequence={fork_sequence}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -78,7 +78,8 @@ async fn read_of_a_deleted_object_imports_an_entry_that_a_paused_primary_wrote_l
     let (store, archive, expected, chain) = open_lagging_node_in(SingleShard::default(), objects.clone(), 80_000).await;
     let mut late_files = Vec::new();
     for prefix in ["catalog", "mirror"] {
-        let files: Vec<_> = objects.list(Some(&prefix.into())).map_ok(|it| it.location).try_collect().await.unwrap();
+        let files: Vec<_> =
+            objects.list(Some(&prefix.into())).map_ok(|metadata| metadata.location).try_collect().await.unwrap();
         for path in &files[1..] {
             late_files.push((path.clone(), objects.get(path).await.unwrap().bytes().await.unwrap()));
             objects.delete(path).await.unwrap();

@@ -200,7 +200,7 @@ async fn copy_of_a_destroyed_block_is_served_with_any_boundaries() {
         for _ in 0..2 {
             let records = read_stream(&node.store, &chain.stream).await.unwrap();
             let sequences = cbb_format::SequenceSet::from(list_ranges(&records));
-            assert_eq!(Vec::from_iter(sequences.get_ranges().iter().map(|it| (it.first, it.last))), expected);
+            assert_eq!(Vec::from_iter(sequences.get_ranges().iter().map(|range| (range.first, range.last))), expected);
             assert!(!node.store.list_streams(chain.stream.robot)[0].is_forked);
             archive_records(&node.store, &node.archive, Vec::new()).await;
             assert_eq!(node.count_damage_reports().await, usize::from(expected != [(0, 999)]), "first={first}");
@@ -255,7 +255,8 @@ fn collect_ranges<'a>(records: impl IntoIterator<Item = &'a StoredRecord>) -> BT
 
 /// Archives `records` in an object of their own, and returns its path.
 async fn archive_object(store: &Store, archive: &Archive, objects: &InMemory, records: Vec<StoredRecord>) -> Path {
-    let list_paths = || objects.list(Some(&"objects".into())).map_ok(|it| it.location).try_collect::<BTreeSet<_>>();
+    let list_paths =
+        || objects.list(Some(&"objects".into())).map_ok(|metadata| metadata.location).try_collect::<BTreeSet<_>>();
     let earlier_paths = list_paths().await.unwrap();
     archive_records(store, archive, records).await;
     (&list_paths().await.unwrap() - &earlier_paths).pop_first().unwrap()

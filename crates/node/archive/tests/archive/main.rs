@@ -3,7 +3,9 @@
 mod bad_sectors;
 mod codec;
 mod expiry_set;
+mod faulty_store;
 mod forks;
+mod full_store;
 mod lagging_import;
 mod losses;
 mod passes;

@@ -160,6 +160,18 @@ async fn last_expired_entry_stays_until_its_successor_expires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn case_that_opens_during_a_pass_keeps_its_records_and_the_pass_continues() {
+    let chain = TestChain::generate(0, 1000);
+    let (plan, held) = (create_plan(chain.time + DAY_NS), vec![cbb_format::SequenceRange::new(805, 805)].into());
+    let update = RetentionPlan { case_version: 1, held_sequences: [(chain.stream.chain, held)].into(), ..plan.clone() };
+    let cluster = SingleShard { plan_with_case: Some(update.into()), ..SingleShard::default() };
+    let (store, archive) = open_memory_node_in(cluster).await;
+    archive_records(&store, &archive, chain.build_records(10)).await;
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    assert_eq!(list_runs(&store, &chain, has_payloads).await, [(800, 809)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn hold_keeps_its_records_and_not_their_blocks() {
     let ((store, archive, _), chain) = (open_memory_node().await, TestChain::generate(0, 1000));
     archive_records(&store, &archive, chain.build_records(10)).await;
@@ -201,7 +213,7 @@ async fn unexpired_neighbours_keep_no_seed_of_an_expired_payload() {
     let report = archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
     assert_eq!((report.expiry.deleted_entries, report.expiry.redacted_events, report.deleted_objects), (299, 1, 1));
     let (mut decoded, mut seeded) = (DecodedSegment::default(), Vec::new());
-    for record in read_stream(&store, &chain.stream).await.unwrap().iter().filter(|it| !it.is_tombstone()) {
+    for record in read_stream(&store, &chain.stream).await.unwrap().iter().filter(|record| !record.is_tombstone()) {
         decoded.decode(&Segment::parse(record.segment.clone()).unwrap()).unwrap();
         let entries = decoded.iter_entries().filter(|entry| matches!(entry.payload, Payload::Seeded { .. }));
         seeded.extend(entries.map(|entry| entry.header.sequence));
@@ -245,17 +257,52 @@ async fn record_that_overlaps_a_kept_leaf_keeps_the_headers_of_its_own() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn record_that_stays_for_the_last_entry_of_another_branch_keeps_the_headers_of_its_leaf() {
+    let (store, archive) = open_memory_node_in(SingleShard { leaf_tail_length: 10, ..Default::default() }).await;
+    let chain = TestChain::generate(0, 100);
+    let mut records = chain.build_records(10);
+    records.push(chain.fork_at(20).build_record(20, 45));
+    archive_records(&store, &archive, records).await;
+    archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+    let records = read_stream(&store, &chain.stream).await.unwrap();
+    let is_stored = |first| {
+        let range = chain.build_record(first, first + 9).get_summary().range;
+        records.iter().any(|record| record.get_summary().range == range && !record.is_tombstone())
+    };
+    assert_eq!([10, 40, 50, 70].map(is_stored), [false, true, true, false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn backlog_does_not_expire_with_the_live_records_that_overtook_it() {
     let chain = TestChain::generate(0, 40);
-    // An extent expires as a whole.
+    // Each record of the first extent expires by its own receipt.
     for received_at in [Timestamp::MAX, chain.time + 2 * DAY_NS] {
         let (store, archive, _) = open_memory_node().await;
         let backlog = set_receipt(chain.build_record(10, 19), received_at);
         archive_records(&store, &archive, vec![backlog, chain.build_record(20, 29)]).await;
         archive_records(&store, &archive, vec![chain.build_record(30, 39)]).await;
         archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
-        assert_eq!(list_runs(&store, &chain, has_payloads).await, [(10, 29)]);
+        assert_eq!(list_runs(&store, &chain, has_payloads).await, [(10, 19)]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_with_lost_entries_keeps_their_sequences_from_expiring_on_another_branch() {
+    let cluster = SingleShard::default();
+    let (set, (store, archive)) = (cluster.expiry_set.clone(), open_memory_node_in(cluster).await);
+    let (chain, lost) = (TestChain::generate(0, 1000), cbb_format::SequenceRange::new(900, 909));
+    let mut records = chain.build_records(10);
+    records.push(chain.fork_at(20).build_record(20, 29));
+    // The hold keeps the extent with the first anchor.
+    let later_records = records.drain(10..100).collect();
+    archive_records(&store, &archive, records).await;
+    archive_records(&store, &archive, later_records).await;
+    let mut plan = RetentionPlan { held_until: Some(chain.get_time(0) - DAY_NS), ..create_plan(chain.time + DAY_NS) };
+    plan.losses.insert(chain.stream.chain, SequenceSet::from_iter([lost]));
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    let expiry = set.lock().get_chain(&chain.stream.chain).clone();
+    let expired = expiry.list_expired_sequences(&cbb_expiry::TypeSelection::all(), Timestamp::MIN);
+    assert!(expired.contains(lost.last + 1) && !expired.overlaps(lost), "{expired:?}");
 }
 
 #[tokio::test(start_paused = true)]

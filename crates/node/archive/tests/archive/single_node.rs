@@ -47,6 +47,11 @@ pub struct SingleShard {
     pub expiry_set: Arc<parking_lot::Mutex<ExpirySet>>,
     /// No finding of damage becomes durable while this is locked.
     pub finding_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The plan with a case that opens just before the first commit of an expiry.
+    pub plan_with_case: Option<Arc<RetentionPlan>>,
+    pub has_case: OnceLock<()>,
+    /// The plan of scheduled retention.
+    pub scheduled_plan: Arc<OnceLock<RetentionPlan>>,
 }
 
 #[async_trait::async_trait]
@@ -88,7 +93,7 @@ impl Cluster for SingleShard {
     }
 
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
-        Ok(None)
+        Ok(self.scheduled_plan.get().cloned())
     }
 
     async fn plan_rewrite(&self) -> Result<Option<RetentionPlan>, String> {
@@ -99,7 +104,15 @@ impl Cluster for SingleShard {
         self.expiry_set.lock().clone()
     }
 
-    async fn extend_expiry_set(&self, _: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String> {
+    async fn update_plan(&self, _: &Arc<RetentionPlan>) -> Result<Option<Arc<RetentionPlan>>, String> {
+        Ok(self.has_case.get().and(self.plan_with_case.clone()))
+    }
+
+    async fn extend_expiry_set(&self, plan: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String> {
+        self.has_case.get_or_init(|| ());
+        if self.plan_with_case.as_ref().is_some_and(|latest| latest.case_version != plan.case_version) {
+            return Err("a case has changed since the expiry was planned".into());
+        }
         changes.into_iter().for_each(|change| _ = self.expiry_set.lock().apply_change(change));
         Ok(())
     }

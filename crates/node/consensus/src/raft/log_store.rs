@@ -47,6 +47,10 @@ impl Log {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
+    pub fn get_entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(&index)
+    }
+
     pub fn get_entry_id(&self, index: u64) -> Option<LogId> {
         self.entries.get(&index).map(|entry| entry.log_id)
     }

@@ -1,9 +1,9 @@
 //! The types, storage and network that openraft runs on.
 
 pub(crate) mod log_store;
-pub(crate) mod network;
 pub(crate) mod state_machine;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -80,4 +80,9 @@ pub(crate) fn build_config() -> Config {
         enable_leader_restore: Some(false),
         ..Config::default()
     }
+}
+
+/// Whether `nodes` include a majority of each set of voters in `membership`. A change of voters has two such sets.
+pub(crate) fn is_quorum(membership: &StoredMembership, nodes: &BTreeSet<NodeId>) -> bool {
+    membership.get_joint_config().iter().all(|voters| voters.intersection(nodes).count() > voters.len() / 2)
 }

@@ -204,6 +204,12 @@ impl StateStore {
         self.applied.lock().log_id
     }
 
+    /// Returns the log id, the membership and the era of one applied state, if that state has an era.
+    pub fn get_applied_era(&self) -> Option<(LogId, StoredMembership, u64)> {
+        let applied = self.applied.lock();
+        Some((applied.log_id?, applied.membership.clone(), applied.state.lineage.get_current_era()?))
+    }
+
     pub fn get_snapshot(&self) -> Option<Snapshot> {
         self.snapshot.lock().clone()
     }

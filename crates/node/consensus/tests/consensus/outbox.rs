@@ -54,7 +54,11 @@ async fn reports_of_one_fork_are_one_finding_in_every_order() {
             }
             sleep_seconds(5).await;
             let list = cluster.get_control(1).list_findings(Some(RobotId(7))).await;
-            assert_eq!(Vec::from_iter(list.recorded.iter().map(|it| &it.finding)), [&expected], "order={order:?}");
+            assert_eq!(
+                Vec::from_iter(list.recorded.iter().map(|record| &record.finding)),
+                [&expected],
+                "order={order:?}"
+            );
             assert!(cluster.iter_controls().all(|control| control.get_status().pending_finding_count == 0));
         }
     }

@@ -41,7 +41,13 @@ async fn run_schedule(seed: u64) -> BTreeMap<u64, Vec<u8>> {
             clients.entry(control.get_node_id().0).or_default().spawn(async move {
                 tokio::time::sleep(delay).await;
                 let earlier = acknowledged.lock().clone();
-                if control.confirm_version_without_leader().await || control.confirm_version().await.is_ok() {
+                let confirm_version =
+                    async { control.confirm_version_without_leader().await || control.confirm_version().await.is_ok() };
+                let is_confirmed = match step % 2 {
+                    0 => confirm_version.await,
+                    _ => control.confirm_for_answers(confirm_version).await,
+                };
+                if is_confirmed {
                     let state = control.get_state();
                     if !earlier.iter().all(|name: &String| state.sites.get_by_name(name).is_some()) {
                         // No site has this name, so the final check fails.

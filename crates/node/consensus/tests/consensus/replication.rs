@@ -107,7 +107,28 @@ async fn isolated_leader_confirms_no_stale_version() {
     cluster.create_site(follower, "dock").await.unwrap();
     assert!(cluster.get_control(leader).confirm_version().await.is_err());
     assert!(!cluster.get_control(leader).confirm_version_without_leader().await);
+    assert!(!cluster.get_control(leader).confirm_for_answers(async { false }).await);
     assert!(!cluster.get_control(leader).is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_head_update_leaves_a_state_current_for_answers() {
+    let cluster = Cluster::start(3, 7).await;
+    let [leader, follower, _] = cluster.get_roles();
+    let control = cluster.get_control(follower);
+    cluster.create_site(follower, "dock").await.unwrap();
+    sleep_seconds(1).await;
+    let state = control.get_state();
+    control.propose(Command::ReserveArchiveNumber).await.unwrap();
+    assert!(control.get_state().version > state.version && control.is_current_for_answers(&state));
+    let change = Command::AdoptArchive { id: 1 };
+    control.propose(Command::Atomic(vec![Command::ReserveArchiveNumber, change])).await.unwrap();
+    control.propose(Command::ReserveArchiveNumber).await.unwrap();
+    assert!(!control.is_current_for_answers(&state));
+
+    sleep_seconds(1).await;
+    cluster.isolate_node(leader);
+    assert!(control.confirm_for_answers(async { false }).await, "the confirmation needs no leader");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! Eras, their checks, and nodes that were not rolled back with the voters.
 
+use std::time::Duration;
+
 use cbb_control_state::placement::PlacementSettings;
 use cbb_control_state::{Command, GapCause, LineageCommand};
 
@@ -49,6 +51,29 @@ async fn era_inherits_the_check_only_from_a_majority_that_kept_running() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn era_inherits_the_check_if_the_leader_restarts_right_after_a_restarted_voter_has_confirmed() {
+    for seed in 1..=12 {
+        let mut cluster = start_with_archive(3, seed).await;
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.restart_node(follower);
+        while cluster.find_control(follower).is_none() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let control = cluster.get_control(follower);
+        let confirm_version = async || match seed % 2 {
+            0 => control.confirm_version().await.is_ok(),
+            _ => control.confirm_version_without_leader().await,
+        };
+        while !(control.confirm_for_answers(confirm_version()).await && control.confirm_lineage().await) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        restart_nodes(&mut cluster, &[leader]).await;
+        let control = cluster.get_control(follower);
+        assert!(control.confirm_version().await.is_ok() && control.confirm_lineage().await, "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_splits_no_shard_in_an_unchecked_era() {
     let mut cluster = start_with_archive(3, 1).await;
     let site = cluster.create_site(1, "plant").await.unwrap();
@@ -90,7 +115,7 @@ async fn cut_off_node_reports_a_position_only_if_the_leader_lacks_it() {
 /// With five nodes the isolated one is a voter, to which the leader sends conflicting entries.
 #[tokio::test(start_paused = true)]
 async fn node_that_was_not_rolled_back_with_the_voters_reports_a_gap_and_asks_for_a_restart() {
-    let variants = (1..=4).flat_map(|seed| [4, 5].map(|node_count| [true, false].map(|it| (seed, node_count, it))));
+    let variants = (1..=4).flat_map(|seed| [4, 5].map(|node_count| [true, false].map(|flag| (seed, node_count, flag))));
     for (seed, node_count, is_rolled_back) in variants.flatten() {
         let mut cluster = Cluster::start(node_count, seed).await;
         cluster.assert_convergence().await;
@@ -122,9 +147,10 @@ async fn node_that_was_not_rolled_back_with_the_voters_reports_a_gap_and_asks_fo
             futures::FutureExt::now_or_never(control.wait_for_divergence()).is_some(),
             control.confirm_version().await.is_err(),
             !control.confirm_version_without_leader().await,
+            !control.confirm_for_answers(async { control.confirm_version().await.is_ok() }).await,
             cluster.get_control(others[0]).get_state().find_open_gap().is_some(),
         ];
-        assert_eq!(verdicts, [is_rolled_back; 5], "seed={seed} node_count={node_count}");
+        assert_eq!(verdicts, [is_rolled_back; 6], "seed={seed} node_count={node_count}");
         assert_eq!(control.get_status().stop_reason, None);
     }
 }

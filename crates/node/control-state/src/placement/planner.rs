@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_format::{NodeId, ShardId};
+use cbb_format::{NodeId, ShardId, SiteId};
 
-use crate::{Command, ControlState, Node, NodeStatus, QUORUM_SIZE, Shard};
+use super::groups::sort_nodes;
+use crate::replica_groups::GroupCommand;
+use crate::{Command, ControlState, Node, NodeStatus, QUORUM_SIZE, ReplicaSet, Shard};
 
 /// The most commands in one plan, which bounds the leader's time per round.
 const MAX_PLAN_LENGTH: usize = 256;
@@ -35,12 +37,21 @@ pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command
             *copy_counts.entry(*node).or_default() += 1;
         }
     }
-    let mut planner =
-        Planner { state: state.clone(), health, copy_counts, changed: BTreeSet::new(), commands: Vec::new() };
+    let (changed, commands, loads, site_loads) = Default::default();
+    let mut planner = Planner { state: state.clone(), health, copy_counts, loads, site_loads, changed, commands };
     state.shards.iter().for_each(|shard| planner.replace_failed_replica(shard));
     state.shards.iter().for_each(|shard| planner.restore_write_quorum(shard));
     state.shards.iter().for_each(|shard| planner.move_misplaced_replica(shard));
     state.shards.iter().for_each(|shard| planner.split_overloaded_shard(shard));
+    state.shards.iter().for_each(|shard| planner.advance_to_destination(shard));
+    for shard in planner.state.shards.clone().iter() {
+        planner.transfer_load(
+            shard,
+            &[],
+            &planner.state.replica_groups.get_destination(shard.id).unwrap_or(shard.replicas),
+        );
+    }
+    state.shards.iter().for_each(|shard| planner.gather_shard(shard));
     planner.balance_replicas();
     state.shards.iter().for_each(|shard| planner.balance_primary(shard));
     planner.commands
@@ -52,6 +63,10 @@ struct Planner<'a> {
     health: &'a ClusterHealth,
     /// For each node, the shards that it has yet to copy.
     copy_counts: BTreeMap<NodeId, u32>,
+    /// The load of each node once every shard has reached its destination. Only balancing maintains it.
+    loads: BTreeMap<NodeId, u64>,
+    /// The same for each site.
+    site_loads: BTreeMap<(SiteId, NodeId), u64>,
     changed: BTreeSet<ShardId>,
     commands: Vec<Command>,
 }
@@ -73,8 +88,8 @@ impl Planner<'_> {
         }
     }
 
-    /// Moves one of two replicas in one failure domain at once if the third replica cannot write, because the
-    /// shard acknowledges nothing until then.
+    /// If two replicas of `shard` share a failure domain and the third replica cannot write, moves one of the two at
+    /// once. The shard acknowledges nothing until that move.
     fn restore_write_quorum(&mut self, shard: &Shard) {
         let live_replicas = || shard.replicas.into_iter().filter(|id| self.health.live.contains(id));
         if live_replicas().count() >= QUORUM_SIZE
@@ -120,7 +135,79 @@ impl Planner<'_> {
         }
     }
 
-    /// Moves one replica off each node above the mean, if that narrows the gap to its target.
+    /// Moves the next replica of a shard that has a destination. Ends a move that is complete or cannot complete.
+    fn advance_to_destination(&mut self, shard: &Shard) {
+        let Some(destination) = self.state.replica_groups.get_destination(shard.id) else {
+            return;
+        };
+        if sort_nodes(shard.replicas) == destination || !self.can_receive_shard(destination, shard) {
+            self.push(shard.id, Command::Group(GroupCommand::SetDestination { shard: shard.id, destination: None }));
+        } else if self.is_settled(shard) {
+            let targets = destination.into_iter().filter(|node| !shard.replicas.contains(node) && self.can_copy(*node));
+            let sources = shard.replicas.into_iter().rev().filter(|node| !destination.contains(node));
+            let keeps_domains = |&(source, target): &(NodeId, NodeId)| {
+                let replicas = shard.replicas.map(|node| if node == source { target } else { node });
+                !self.state.nodes.has_shared_failure_domain(replicas)
+            };
+            let step =
+                targets.flat_map(|target| sources.clone().map(move |source| (source, target))).find(keeps_domains);
+            if let Some((source, target)) = step {
+                self.replace_replica(shard, source, target);
+            }
+        }
+    }
+
+    /// Updates the loads for a move of `shard` from `sources` to `targets`.
+    fn transfer_load(&mut self, shard: &Shard, sources: &[NodeId], targets: &[NodeId]) {
+        for node in sources {
+            *self.loads.entry(*node).or_default() -= shard.load;
+            *self.site_loads.entry((shard.site, *node)).or_default() -= shard.load;
+        }
+        for node in targets {
+            *self.loads.entry(*node).or_default() += shard.load;
+            *self.site_loads.entry((shard.site, *node)).or_default() += shard.load;
+        }
+    }
+
+    /// Gives a destination to a shard that spans replica groups, as after a replacement or an upgrade.
+    fn gather_shard(&mut self, shard: &Shard) {
+        let spans_groups = |site: &Arc<_>| self.state.spans_groups(shard.replicas, site);
+        if self.can_rebalance(shard)
+            && self.state.sites.get(shard.site).is_some_and(spans_groups)
+            // A lighter group seldom justifies a further copy, because the other shards still move too.
+            && let Some(destination) = self.choose_destination(shard, 2 * shard.load + 1)
+        {
+            self.set_destination(shard, destination);
+        }
+    }
+
+    /// Returns the group with the lowest cost for `shard`. The load of the shard's site counts twice in that cost, which
+    /// keeps a storm on many nodes, and each node that must copy the shard adds `copy_cost`.
+    fn choose_destination(&self, shard: &Shard, copy_cost: u64) -> Option<ReplicaSet> {
+        let compute_cost = |node: &NodeId| {
+            let load = self.get_load(*node) + self.site_loads.get(&(shard.site, *node)).unwrap_or(&0);
+            if shard.replicas.contains(node) { load - 2 * shard.load } else { load + copy_cost }
+        };
+        let groups = self.state.replica_groups.iter().filter(|group| self.can_receive_shard(*group, shard));
+        groups.min_by_key(|group| group.iter().map(compute_cost).sum::<u64>())
+    }
+
+    /// Whether the nodes of `shard` that `group` lacks are, on average, over `min_gap` busier than their replacements.
+    fn has_load_gap(&self, shard: &Shard, group: ReplicaSet, min_gap: u64) -> bool {
+        let sources = shard.replicas.into_iter().filter(|node| !group.contains(node));
+        let targets = group.into_iter().filter(|node| !shard.replicas.contains(node));
+        sources.map(|node| self.get_load(node)).sum::<u64>() > targets.map(|node| self.get_load(node) + min_gap).sum()
+    }
+
+    fn set_destination(&mut self, shard: &Shard, destination: ReplicaSet) {
+        let command = GroupCommand::SetDestination { shard: shard.id, destination: Some(destination) };
+        if self.push(shard.id, Command::Group(command)) {
+            self.transfer_load(shard, &shard.replicas, &destination);
+        }
+    }
+
+    /// Moves one shard off each node above the mean, if that narrows the gap to its target. The whole shard moves to
+    /// another replica group, or else one replica moves to a node that leaves the shard in at most one group.
     fn balance_replicas(&mut self) {
         let mut nodes: Vec<NodeId> = (self.state.nodes.iter())
             .filter(|node| node.status == NodeStatus::Active && self.health.live.contains(&node.id))
@@ -138,22 +225,35 @@ impl Planner<'_> {
                 continue;
             }
             let mut shards: Vec<Arc<Shard>> = (self.state.shards.iter_node(source))
-                .filter(|shard| shard.load > 0 && self.is_settled(shard))
+                .filter(|shard| shard.load > 0 && self.can_rebalance(shard))
                 .cloned()
                 .collect();
             shards.sort_by_key(|shard| Reverse(shard.load));
-            let found = shards.iter().find_map(|shard| {
-                // A gap above the shard's load means that the move strictly lowers the sum of the
-                // squared node loads, so rebalancing terminates.
-                let min_gap = threshold.max(shard.load + shard.load / 4);
-                if source_load <= min_load + min_gap {
-                    return None;
-                }
-                let is_light = |node: &Node| self.get_load(node.id) + min_gap < source_load && self.can_copy(node.id);
-                Some((shard, self.choose_target(shard, source, is_light)?))
+            // A gap above the shard's load means that a move strictly lowers the sum of the
+            // squared node loads, so rebalancing terminates.
+            let get_min_gap = |shard: &Shard| threshold.max(shard.load + shard.load / 4);
+            shards.retain(|shard| source_load > min_load + get_min_gap(shard));
+            let group_move = shards.iter().find_map(|shard| {
+                let destination = self.choose_destination(shard, get_min_gap(shard) - shard.load)?;
+                self.has_load_gap(shard, destination, get_min_gap(shard)).then_some((shard, destination))
             });
-            if let Some((shard, target)) = found {
+            if let Some((shard, destination)) = group_move {
+                self.set_destination(shard, destination);
+                continue;
+            }
+            let replica_move = shards.iter().find_map(|shard| {
+                let (site, others) =
+                    (self.state.sites.get(shard.site)?, shard.replicas.iter().filter(|id| **id != source));
+                let is_candidate = |node: &Node| {
+                    self.get_load(node.id) + get_min_gap(shard) < source_load
+                        && self.can_copy(node.id)
+                        && !self.state.spans_groups(others.clone().copied().chain([node.id]), site)
+                };
+                Some((shard, self.choose_target(shard, source, is_candidate)?))
+            });
+            if let Some((shard, target)) = replica_move {
                 self.replace_replica(shard, source, target);
+                self.transfer_load(shard, &[source], &[target]);
             }
         }
     }
@@ -164,7 +264,7 @@ impl Planner<'_> {
         let lightest = (0..shard.replicas.len()).min_by_key(get_primary_load).unwrap_or(0);
         if shard.load > 0
             && get_primary_load(&0) > get_primary_load(&lightest) + shard.load + shard.load / 2
-            && self.is_settled(shard)
+            && self.can_rebalance(shard)
         {
             let mut replicas = shard.replicas;
             replicas.swap(0, lightest);
@@ -173,7 +273,7 @@ impl Planner<'_> {
     }
 
     fn get_load(&self, node: NodeId) -> u64 {
-        self.state.shards.get_node_load(node).replica_load
+        self.loads.get(&node).copied().unwrap_or(0)
     }
 
     fn can_copy(&self, node: NodeId) -> bool {
@@ -187,6 +287,10 @@ impl Planner<'_> {
             && shard.replicas.iter().all(|node| self.health.live.contains(node))
     }
 
+    fn can_rebalance(&self, shard: &Shard) -> bool {
+        self.is_settled(shard) && self.state.replica_groups.get_destination(shard.id).is_none()
+    }
+
     /// Whether the replica on `source` may move. An unwritable one need not wait for copies that cannot complete.
     fn can_move_replica(&self, shard: &Shard, source: NodeId) -> bool {
         let ClusterHealth { live, unwritable, .. } = self.health;
@@ -197,6 +301,12 @@ impl Planner<'_> {
 
     fn can_receive(&self, node: NodeId) -> bool {
         self.health.live.contains(&node) && !self.health.unwritable.contains(&node)
+    }
+
+    fn can_receive_shard(&self, group: ReplicaSet, shard: &Shard) -> bool {
+        let site = self.state.sites.get(shard.site);
+        site.is_some_and(|site| self.state.find_available_group(group[0], site) == Some(group))
+            && group.into_iter().all(|node| self.can_receive(node))
     }
 
     /// Returns a node to replace `source` in a failure domain that the other two replicas lack.

@@ -111,7 +111,7 @@ fn histories_assign_different_ids_after_a_rollback() {
     let [lost_ids, ids] = [&mut lost, &mut state].map(|state| {
         let site = populate_site(state, 2);
         let robots = state.robots.iter().filter(|robot| robot.get_site() == Some(site));
-        BTreeSet::from_iter(robots.flat_map(|it| [site.0, it.id.0, it.shard.0]))
+        BTreeSet::from_iter(robots.flat_map(|robot| [site.0, robot.id.0, robot.shard.0]))
     });
     assert!(!ids.is_empty() && ids.is_disjoint(&lost_ids), "{ids:?} {lost_ids:?}");
 }
@@ -201,7 +201,7 @@ proptest! {
     fn position_opens_a_gap_if_a_robot_is_lost_and_never_without_a_rollback(
         steps in prop::collection::vec((0..5, any::<prop::sample::Index>()), 1..40),
     ) {
-        let list_names = |state: &ControlState| BTreeSet::from_iter(state.robots.iter().map(|it| it.name.clone()));
+        let list_names = |state: &ControlState| BTreeSet::from_iter(state.robots.iter().map(|robot| robot.name.clone()));
         let (mut state, site) = create_cluster();
         let (mut snapshots, mut was_rolled_back) = (vec![state.clone()], false);
         for (index, (kind, choice)) in (100..).zip(steps) {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use cbb_control_state::placement::{ClusterHealth, choose_voters, plan_changes};
+use cbb_control_state::placement::{ClusterHealth, choose_voters, plan_changes, plan_replica_groups};
 use cbb_control_state::*;
-use cbb_format::NodeId;
+use cbb_format::{NodeId, SiteId};
 use proptest::prelude::*;
 
 use crate::fixtures::*;
@@ -20,8 +20,29 @@ fn assess_health(state: &ControlState, dead: &[NodeId]) -> ClusterHealth {
     }
 }
 
-/// Applies plans and completes their copies until the planner is idle. Returns the number of copies.
+/// Reports every running copy as complete, and returns their number.
+fn complete_copies(state: &mut ControlState) -> usize {
+    let shards = Vec::from_iter(state.shards.iter().filter(|shard| !shard.is_fully_copied()).cloned());
+    for shard in &shards {
+        assert_eq!(shard.list_nodes().len(), REPLICA_COUNT + 1, "an epoch must replace one replica");
+        for node in shard.replicas {
+            state.apply(Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node }).unwrap();
+        }
+    }
+    shards.len()
+}
+
+/// Does the leader's work until nothing changes. Returns the number of copies.
 fn settle(state: &mut ControlState, dead: &[NodeId]) -> usize {
+    for node in state.clone().nodes.iter_members().map(|node| node.id) {
+        state.apply(Command::SetNodeDown { node, down_since: dead.contains(&node).then_some(0) }).unwrap();
+    }
+    plan_replica_groups(state).into_iter().for_each(|command| _ = state.apply(command).unwrap());
+    apply_plans(state, dead)
+}
+
+/// Applies plans and completes their copies until the planner is idle. Returns the number of copies.
+fn apply_plans(state: &mut ControlState, dead: &[NodeId]) -> usize {
     let mut copy_count = 0;
     for _ in 0..1000 {
         let plan = plan_changes(state, &assess_health(state, dead));
@@ -29,12 +50,7 @@ fn settle(state: &mut ControlState, dead: &[NodeId]) -> usize {
             return copy_count;
         }
         plan.into_iter().for_each(|command| _ = state.apply(command).unwrap());
-        for shard in state.clone().shards.iter().filter(|shard| !shard.is_fully_copied()) {
-            copy_count += 1;
-            for node in shard.replicas {
-                state.apply(Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node }).unwrap();
-            }
-        }
+        copy_count += complete_copies(state);
     }
     panic!("the planner does not converge");
 }
@@ -60,6 +76,20 @@ fn compute_imbalance(state: &ControlState, get_load: fn(NodeLoad) -> u64) -> f64
     (loads.iter().max().unwrap() * loads.len() as u64) as f64 / loads.iter().sum::<u64>() as f64
 }
 
+/// Returns the highest number of other nodes with which a node shares a shard.
+fn count_max_peers(state: &ControlState) -> usize {
+    let list_nodes = |node| BTreeSet::from_iter(state.shards.iter_node(node).flat_map(|shard| shard.replicas));
+    state.nodes.iter().map(|node| list_nodes(node.id).len().saturating_sub(1)).max().unwrap()
+}
+
+/// Returns a cluster that has formed its replica groups, and then enrolled the sites of [`SITE_SIZES`].
+fn create_grouped_fleet(node_count: u32, domain_count: u32) -> (ControlState, [SiteId; 15]) {
+    let mut state = create_state(node_count, domain_count);
+    settle(&mut state, &[]);
+    let sites = SITE_SIZES.map(|robot_count| populate_site(&mut state, robot_count));
+    (state, sites)
+}
+
 #[test]
 fn refuses_robots_without_three_failure_domains() {
     for (node_count, domain_count) in [(1, 1), (2, 2), (6, 2)] {
@@ -72,9 +102,8 @@ fn refuses_robots_without_three_failure_domains() {
 
 #[test]
 fn uneven_sites_load_any_number_of_nodes_evenly() {
-    for (node_count, domain_count) in [(3, 3), (4, 4), (5, 5), (7, 7), (12, 3), (48, 3)] {
-        let mut state = create_state(node_count, domain_count);
-        let sites = SITE_SIZES.map(|robot_count| populate_site(&mut state, robot_count));
+    for (node_count, domain_count) in [(3, 3), (4, 4), (5, 5), (7, 7), (12, 3), (14, 14), (48, 3)] {
+        let (mut state, sites) = create_grouped_fleet(node_count, domain_count);
         let copy_count = settle(&mut state, &[]);
         assert_valid_layout(&state);
         let replica_imbalance = compute_imbalance(&state, |load| load.replica_load);
@@ -88,6 +117,104 @@ fn uneven_sites_load_any_number_of_nodes_evenly() {
 }
 
 #[test]
+fn enrolment_gives_each_node_two_peers() {
+    for (node_count, domain_count) in [(6, 3), (12, 4), (48, 3), (48, 48)] {
+        let (mut state, _) = create_grouped_fleet(node_count, domain_count);
+        assert_eq!(count_max_peers(&state), 2, "{node_count} nodes");
+        settle(&mut state, &[]);
+        assert_eq!(count_max_peers(&state), 2, "{node_count} nodes");
+    }
+}
+
+#[test]
+fn large_site_loads_all_nodes_equally_in_any_order_of_enrolment() {
+    for (node_count, is_interleaved) in [(6, true), (48, false), (48, true)] {
+        let mut state = create_state(node_count, 3);
+        settle(&mut state, &[]);
+        let sites = SITE_SIZES.map(|_| populate_site(&mut state, 0));
+        let mut robots = Vec::from_iter(sites.into_iter().zip(SITE_SIZES).flat_map(|(site, count)| {
+            (0..count).map(move |index| (if is_interleaved { index * 10_000 / count } else { 0 }, site))
+        }));
+        robots.sort_unstable();
+        robots.into_iter().for_each(|(_, site)| _ = enroll_robot(&mut state, site));
+        assert_eq!(settle(&mut state, &[]), 0);
+        assert!(compute_imbalance(&state, |load| load.replica_load) < 1.2);
+        for site in &sites[..2] {
+            let count_robots = |node: NodeId| {
+                let robots = state.robots.iter_site(*site);
+                robots.filter(|robot| state.get_robot_shard(robot.id).unwrap().replicas.contains(&node)).count()
+            };
+            let counts = BTreeSet::from_iter(state.nodes.iter().map(|node| count_robots(node.id)));
+            assert!(counts.last().unwrap() - counts.first().unwrap() <= 1, "{node_count} nodes: {counts:?}");
+        }
+    }
+}
+
+#[test]
+fn few_robots_that_outsend_their_site_get_nodes_of_their_own() {
+    let (mut state, sites) = create_grouped_fleet(48, 3);
+    for robot in state.clone().robots.iter_site(sites[14]).take(6) {
+        state.apply(Command::SetRobotLoad { robot: robot.id, load: 60_000 }).unwrap();
+    }
+    assert!(compute_imbalance(&state, |load| load.replica_load) > 2.0);
+    settle(&mut state, &[]);
+    assert!(compute_imbalance(&state, |load| load.replica_load) < 1.3);
+}
+
+#[test]
+fn cluster_without_groups_gathers_its_shards() {
+    for domain_count in [3, 48] {
+        let mut state = create_state(3, 3);
+        SITE_SIZES.iter().for_each(|robot_count| _ = populate_site(&mut state, *robot_count));
+        for index in 3..48 {
+            add_node(&mut state, index % domain_count, Labels::new());
+            apply_plans(&mut state, &[]);
+        }
+        let (peer_count, copy_count) = (count_max_peers(&state), settle(&mut state, &[]));
+        assert_valid_layout(&state);
+        let summary = format!("{peer_count} peers, {copy_count} copies, {} shards", state.shards.iter().len());
+        println!("{summary}");
+        assert!(peer_count > 2 && count_max_peers(&state) == 2, "{summary}");
+        assert!(copy_count <= 2 * state.shards.iter().len(), "{summary}");
+        assert!(compute_imbalance(&state, |load| load.replica_load) < 1.2, "{summary}");
+    }
+}
+
+#[test]
+fn shards_of_a_dead_node_go_to_many_nodes_and_return_to_their_group() {
+    let (mut state, _) = create_grouped_fleet(48, 3);
+    settle(&mut state, &[]);
+    let shards = Vec::from_iter(state.shards.iter_node(NodeId(1)).map(|shard| shard.id));
+    let copy_count = settle(&mut state, &[NodeId(1)]);
+    let nodes = BTreeSet::from_iter(shards.iter().flat_map(|shard| state.shards.get(*shard).unwrap().replicas));
+    assert!(nodes.len() >= shards.len() + 2 && !nodes.contains(&NodeId(1)), "{nodes:?}");
+    // The two remaining nodes of the group can take further shards.
+    assert!(copy_count <= shards.len() + 2, "{copy_count} copies of {} shards", shards.len());
+    assert!(settle(&mut state, &[]) <= copy_count);
+    assert_eq!(count_max_peers(&state), 2);
+}
+
+#[test]
+fn move_to_a_group_ends_when_a_node_of_that_group_dies() {
+    let mut state = create_state(3, 3);
+    populate_site(&mut state, 1000);
+    (0..3).for_each(|domain| _ = add_node(&mut state, domain, Labels::new()));
+    state.apply(plan_replica_groups(&state).unwrap()).unwrap();
+    for _ in 0..2 {
+        let plan = plan_changes(&state, &assess_health(&state, &[]));
+        plan.into_iter().for_each(|command| _ = state.apply(command).unwrap());
+    }
+    let is_moving = |state: &ControlState| {
+        state.shards.iter().any(|shard| state.replica_groups.get_destination(shard.id).is_some())
+    };
+    assert!(is_moving(&state));
+    complete_copies(&mut state);
+    settle(&mut state, &[NodeId(6)]);
+    assert_valid_layout(&state);
+    assert!(!is_moving(&state) && state.shards.iter_node(NodeId(6)).next().is_none());
+}
+
+#[test]
 fn growing_from_3_to_24_nodes_splits_and_spreads_the_shards() {
     let mut state = create_state(3, 3);
     SITE_SIZES.iter().rev().for_each(|robot_count| _ = populate_site(&mut state, *robot_count));
@@ -96,6 +223,7 @@ fn growing_from_3_to_24_nodes_splits_and_spreads_the_shards() {
     assert_valid_layout(&state);
     assert!(state.shards.iter().any(|shard| shard.parent.is_some()));
     assert!(compute_imbalance(&state, |load| load.replica_load) < 1.25);
+    assert_eq!(count_max_peers(&state), 2);
 }
 
 #[test]
@@ -214,8 +342,8 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
-    fn planner_converges_after_any_joins_drains_and_deaths(steps in prop::collection::vec((0..4u8, 0..400u32), 1..16)) {
-        let mut state = create_state(4, 4);
+    fn planner_converges_after_any_joins_drains_and_deaths(steps in prop::collection::vec((0..4u8, 0..400u32), 1..16), node_count in 4..13u32) {
+        let mut state = create_state(node_count, 4);
         for (action, value) in steps {
             let node = NodeId(1 + value % state.nodes.iter().len() as u32);
             match action {
@@ -238,6 +366,7 @@ proptest! {
 #[test]
 fn robots_with_a_low_event_rate_still_spread_over_all_nodes() {
     let mut state = create_state(48, 3);
+    settle(&mut state, &[]);
     for robot_count in SITE_SIZES {
         let site = populate_site(&mut state, 0);
         for _ in 0..robot_count {

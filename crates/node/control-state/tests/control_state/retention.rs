@@ -80,3 +80,34 @@ fn longer_rule_lowers_the_applied_cutoff_and_a_shorter_one_does_not_raise_it() {
     let expected = [("crash".into(), 40 * SECOND), ("lidar".into(), 90 * SECOND)];
     assert_eq!(state.retention_grace.get_applied_cutoffs().type_cutoffs, expected.into());
 }
+
+#[test]
+fn site_rules_override_those_of_the_fleet_and_have_the_same_grace_period() {
+    const GRACE: i64 = RULE_GRACE_NS;
+    let mut state = create_state(3, 3);
+    let site = populate_site(&mut state, 1);
+    let change_site_rule = |state: &mut ControlState, types: &[&str], max_age_seconds, time| {
+        let change = RetentionChange { types: types.iter().map(|name| name.to_string()).collect(), max_age_seconds };
+        state.apply(Command::Retention(RetentionCommand::ChangeSiteRules { site, change, time: Some(time) })).unwrap();
+    };
+    let get_site_schedule = |state: &ControlState, time| {
+        let rules = state.resolve_scheduled_rules(Some(site), time);
+        (rules.type_max_ages.get("crash").copied(), rules.default_max_age, state.find_grace_end(time))
+    };
+    change_rule(&mut state, &["crash"], Some(1000), 0);
+    change_site_rule(&mut state, &[], Some(10), GRACE);
+    assert_eq!(get_site_schedule(&state, GRACE), (Some(1000), None, Some(2 * GRACE)));
+    assert_eq!(get_site_schedule(&state, 2 * GRACE), (Some(1000), Some(10), None));
+    assert_eq!(get_schedule(&state, 2 * GRACE), (Some(1000), None, None));
+
+    // The removal of the fleet's rule keeps more elsewhere, and less in the site.
+    change_rule(&mut state, &["crash"], None, 3 * GRACE);
+    assert_eq!(get_site_schedule(&state, 3 * GRACE), (Some(1000), Some(10), Some(4 * GRACE)));
+    assert_eq!(get_site_schedule(&state, 4 * GRACE), (None, Some(10), None));
+
+    // A history that has since removed the site's rule keeps everything.
+    let mut later = state.clone();
+    change_site_rule(&mut later, &[], None, 5 * GRACE);
+    state.list_recovery_commands(&later).into_iter().for_each(|command| _ = state.apply(command).unwrap());
+    assert_eq!(state.resolve_rules(Some(site)).default_max_age, Some(u64::MAX));
+}

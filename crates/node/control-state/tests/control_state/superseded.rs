@@ -1,7 +1,7 @@
 //! What a restored state takes over from a state that it has superseded.
 
 use cbb_control_state::*;
-use cbb_format::{Finding, FindingKind, NodeId, RobotId, ShardId, SiteId};
+use cbb_format::{ChainId, Finding, FindingKind, NodeId, RobotId, ShardId, SiteId};
 
 use crate::fixtures::*;
 
@@ -93,7 +93,7 @@ fn keeps_the_id_and_the_replicas_of_a_robot_beside_one_that_was_enrolled_again()
 /// Returns the id, site, parent, load and robots of each shard.
 fn describe_shards(state: &ControlState) -> Vec<impl PartialEq + std::fmt::Debug + use<>> {
     let list_robots = |shard| Vec::from_iter(state.robots.iter_shard(shard).map(|robot| robot.id));
-    state.shards.iter().map(|it| (it.id, it.site, it.parent, it.load, list_robots(it.id))).collect()
+    state.shards.iter().map(|shard| (shard.id, shard.site, shard.parent, shard.load, list_robots(shard.id))).collect()
 }
 
 #[test]
@@ -207,11 +207,13 @@ fn enrolment_in_another_site_becomes_a_move_that_ends_the_fixed_location_and_kee
         state.apply(Command::Hold(HoldCommand::Create(Box::new(hold)))).unwrap();
         recover_changes(&mut state, &old);
 
-        let site_history = state.robots.get(robot).unwrap().site_history.iter().map(|it| (it.site, it.since));
+        let site_history =
+            state.robots.get(robot).unwrap().site_history.iter().map(|interval| (interval.site, interval.since));
         assert_eq!(Vec::from_iter(site_history), [(sites[0], 10), (sites[1], 20)][..count]);
-        let locations = state.get_fixed_locations(robot).iter().map(|it| (it.since, it.zone.as_str()));
+        let locations =
+            state.get_fixed_locations(robot).iter().map(|location| (location.since, location.zone.as_str()));
         assert_eq!(Vec::from_iter(locations), [(11, "dock"), (20, "")][..count]);
-        let holds = state.holds.iter().map(|it| (it.selection.site, it.selection.from, it.selection.to));
+        let holds = state.holds.iter().map(|hold| (hold.selection.site, hold.selection.from, hold.selection.to));
         assert_eq!(Vec::from_iter(holds), sites.map(|site| (site, 12, 18))[..count]);
         assert_eq!(state.robots.count_enrolled(), 1);
     }
@@ -245,6 +247,33 @@ fn robot_whose_name_or_key_is_taken_is_registered_beside_the_other_robot() {
             assert_eq!(state.get_fixed_locations(imported.id), old.get_fixed_locations(old_robot.id));
         }
     }
+}
+
+#[test]
+fn shared_key_moves_to_the_robot_whose_chain_is_sent_and_keeps_its_revocation() {
+    let mut state = create_state(3, 3);
+    let (site, key, chain) = (populate_site(&mut state, 0), derive_key(1).get_id(), ChainId([7; 32]));
+    let mut other = state.clone();
+    let earlier = enroll_with_key(&mut state, site, 0, 1, 10);
+    let robot = enroll_with_key(&mut other, site, 1, 1, 20);
+    other.apply(Command::RegisterChain { robot, chain, time: 20 }).unwrap();
+    recover_changes(&mut state, &other);
+    let robot = state.robots.get_by_name("robot-1").unwrap().id;
+    assert_eq!(state.robots.get_by_key_id(key).unwrap().id, earlier);
+    assert_eq!(state.robots.find_key_sharer(earlier, &chain), Some((robot, key)));
+    assert_eq!(state.robots.find_key_sharer(robot, &chain), None);
+
+    state.apply(Command::RevokeRobotKey { robot: earlier, key: None, time: 30, reason: "stolen".into() }).unwrap();
+    state.apply(Command::TransferRobotKey { robot, key }).unwrap();
+    recover_changes(&mut state, &other);
+    let decoded: ControlState = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+    for state in [&state, &decoded] {
+        let owner = state.robots.get_by_key_id(key).unwrap();
+        assert_eq!((owner.id, owner.keys[0].added_at), (robot, 20));
+        assert_eq!(owner.keys[0].revocation.as_ref().unwrap().time, 30);
+    }
+    state.apply(Command::RetireRobot { robot, time: 40 }).unwrap();
+    assert_eq!(state.robots.find_key_sharer(earlier, &chain), None);
 }
 
 #[test]

@@ -65,6 +65,8 @@ pub struct StreamCursor {
     pub(super) head: EraMark,
     /// The number of the control state's gaps that have been reported.
     pub(super) gap_count: u32,
+    /// The number of the control state's finding records that have been examined for losses.
+    pub(super) finding_count: usize,
     /// Events that were received earlier are not delivered.
     pub(super) min_receipt_ns: i64,
     pub(super) next_index: u64,
@@ -90,6 +92,7 @@ impl StreamCursor {
             origin_checksum: compute_origin_checksum(state),
             head: state.get_head(),
             gap_count: state.list_gaps().len() as u32,
+            finding_count: state.findings.len(),
             min_receipt_ns,
             next_index,
             shards: Vec::new(),

@@ -5,22 +5,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site};
-use cbb_evidence::{Answer, Event, EventWriter, EvidenceError, Selection};
+use cbb_evidence::{Answer, Event, EventId, EventWriter, EvidenceError, Selection};
+use cbb_format::codec::compute_checksum;
 use cbb_format::{ChainId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 
 use super::StreamEvent;
+use super::leaf_scan::LeafMatch;
 use super::selection::StreamSelection;
-use crate::loader::{EntrySet, Loader};
-use crate::session::Session;
-use crate::{FieldTally, QueryError};
+use crate::QueryError;
+use crate::evaluation::loader::{EntrySet, Loader};
+use crate::evaluation::session::QuerySession;
 
 /// The entries of one leaf that a replica has found.
 pub(super) struct LeafMatches {
     pub(super) robot: Arc<Robot>,
     pub(super) chain: ChainId,
-    /// As [`super::leaf_scan::LeafScan::matches`].
-    pub(super) matches: Vec<(u64, u64)>,
+    pub(super) matches: Vec<LeafMatch>,
 }
 
 /// The selected events of one leaf.
@@ -31,15 +32,16 @@ pub(super) struct Delivery {
     pub(super) expired: SequenceSet,
 }
 
-impl Session {
+impl QuerySession {
     /// Returns the delivery of each of `leaves` whose matches are all readable and saved, by the leaf's key.
     pub(super) async fn load_deliveries(
         &self,
         selection: &Arc<StreamSelection>,
         leaves: impl IntoIterator<Item = (usize, LeafMatches)>,
     ) -> BTreeMap<usize, Delivery> {
-        let (mut deliveries, mut groups) = (BTreeMap::new(), BTreeMap::new());
+        let (mut deliveries, mut groups, mut chains) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (key, leaf) in leaves {
+            chains.insert(key, leaf.chain);
             // The site of an event follows from its time, so a moved robot gets the largest error bound of its sites.
             let sites = leaf.robot.site_history.iter().filter_map(|interval| self.state.sites.get(interval.site));
             match sites.max_by_key(|site| site.clock_error_bound_ns).filter(|_| !leaf.matches.is_empty()) {
@@ -53,6 +55,11 @@ impl Session {
                 Err(error) => tracing::debug!(%error, "cannot load the matches of an event stream"),
             }
         }
+        // An erasure withholds a new payload until its next evaluation, which can serve it. A later batch reads that leaf.
+        deliveries.retain(|key, delivery| {
+            let erasures = self.state.expiry_set.get_chain(&chains[key]).get_pending_erasures();
+            erasures.iter().all(|erasure| erasure.sequences.intersect(&delivery.expired).is_empty())
+        });
         deliveries
     }
 
@@ -66,7 +73,7 @@ impl Session {
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
         let mut entries = EntrySet::default();
         for (_, leaf) in &leaves {
-            for &(sequence, _) in &leaf.matches {
+            for &LeafMatch { sequence, .. } in &leaf.matches {
                 entries.insert(leaf.chain, SequenceRange::new(sequence, sequence), u32::MAX);
             }
         }
@@ -74,12 +81,12 @@ impl Session {
         loader.load_cited_records().await?;
         let mut answer = loader.finish(cbb_evidence::assemble_unordered).await?;
         let encode_leaves = move || {
-            let find_ids =
-                |leaf: &LeafMatches| Some(Vec::from_iter(find_saved_events(&answer, leaf)?.iter().map(Event::id)));
-            let ids = Vec::from_iter(leaves.iter().filter_map(|(key, leaf)| Some((*key, find_ids(leaf)?))));
-            ids.iter().for_each(|(_, ids)| answer.mark_as_outer_context(ids));
+            let ids =
+                Vec::from_iter(leaves.iter().filter_map(|(key, leaf)| Some((*key, find_saved_events(&answer, leaf)?))));
+            answer.mark_as_outer_context(&Vec::from_iter(ids.iter().flat_map(|(_, ids)| ids).map(|(id, _)| *id)));
             let encode_leaf = |(key, ids): (usize, Vec<_>)| {
-                Ok((key, encode_events(&answer, &selection, ids.into_iter().map(|id| answer.get_event_by_id(id)))?))
+                let events = ids.into_iter().map(|(id, found)| (answer.get_event_by_id(id), found));
+                Ok((key, encode_events(&answer, &selection, events)?))
             };
             ids.into_iter().map(encode_leaf).collect()
         };
@@ -88,15 +95,15 @@ impl Session {
 }
 
 /// Returns the matches of `leaf`, unless `answer` lacks one or a quorum does.
-fn find_saved_events<'a>(answer: &'a Answer, leaf: &LeafMatches) -> Option<Vec<Event<'a>>> {
+fn find_saved_events<'a>(answer: &Answer, leaf: &'a LeafMatches) -> Option<Vec<(EventId, &'a LeafMatch)>> {
     let mut events = Vec::new();
-    for &(sequence, hlc) in &leaf.matches {
+    for found @ &LeafMatch { sequence, hlc, .. } in &leaf.matches {
         let mut candidates = answer.find_events(&leaf.robot.name, sequence);
         candidates.retain(|event| event.chain() == leaf.chain && event.hlc() == hlc);
         if candidates.is_empty() || !candidates.iter().all(Event::is_saved) {
             return None;
         }
-        events.extend(candidates);
+        events.extend(candidates.iter().map(|event| (event.id(), found)));
     }
     Some(events)
 }
@@ -104,13 +111,13 @@ fn find_saved_events<'a>(answer: &'a Answer, leaf: &LeafMatches) -> Option<Vec<E
 fn encode_events<'a>(
     answer: &'a Answer,
     selection: &StreamSelection,
-    events: impl Iterator<Item = Event<'a>>,
+    events: impl Iterator<Item = (Event<'a>, &'a LeafMatch)>,
 ) -> Result<Delivery, EvidenceError> {
     let (mut delivery, mut writer, mut payloads) =
         (Delivery::default(), EventWriter::new(answer), answer.payload_reader());
-    let (filter, mut tally) = (&selection.events, FieldTally::default());
+    let filter = &selection.events;
     writer.marks_context = false;
-    for event in events {
+    for (event, found) in events {
         // Another branch of a fork can have the sequence and the `hlc` of a match.
         let is_match = filter.matches_header(
             event.event_type(),
@@ -119,19 +126,26 @@ fn encode_events<'a>(
             event.is_urgent(),
         );
         let Some(site) = selection.find_site(&event).filter(|_| is_match) else { continue };
+        let mut fields = found.fields.clone();
         if filter.needs_payload() {
-            let payload = payloads.read(&event)?;
-            if payload.is_none() {
-                delivery.expired.insert(SequenceRange::new(event.sequence(), event.sequence()));
-            }
-            if !payload.is_some_and(|bytes| filter.matches_payload(event.event_type(), bytes, &mut tally)) {
-                continue;
+            match payloads.read(&event)?.zip(found.payload_checksum) {
+                Some((payload, checksum)) if compute_checksum(payload) != checksum => continue,
+                Some(_) => {}
+                None => {
+                    // A deferred payload arrives after its event, if at all, and so meets no condition.
+                    if !event.header().flags.deferred {
+                        delivery.expired.insert(SequenceRange::new(event.sequence(), event.sequence()));
+                    }
+                    let Some(values) = filter.match_absent_payload() else { continue };
+                    fields = filter.encode_fields(&values);
+                }
             }
         }
         let mut json = Vec::new();
         writer.write(&event, &mut json)?;
-        // `site` takes the position of the closing brace.
+        // `fields` and `site` take the position of the closing brace.
         json.pop();
+        json.extend(fields.map(|fields| format!(",\"fields\":{fields}").into_bytes()).unwrap_or_default());
         json.extend_from_slice(format!(",\"site\":{}}}", serde_json::Value::from(site)).as_bytes());
         delivery.events.push(StreamEvent {
             site: site.to_owned(),
@@ -141,6 +155,8 @@ fn encode_events<'a>(
             zone: event.zone().map(str::to_owned),
             pose: event.pose(),
             interval: event.interval(),
+            entry_interval: event.entry_interval(),
+            wall_time: event.wall_time(),
             json: json.into(),
             hlc: event.hlc(),
         });

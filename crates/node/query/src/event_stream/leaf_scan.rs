@@ -5,20 +5,23 @@ use std::time::Duration;
 
 use cbb_control_state::Shard;
 use cbb_expiry::ExpirySet;
+use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    DecodedSegment, Hash, NodeId, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
-    SummaryFlags,
+    DecodedSegment, Hash, Header, NodeId, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey,
+    Summary, SummaryFlags,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::collect_replies;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
-use crate::messages::{QuorumRead, ShardResponse};
-use crate::reconcile::has_quorum;
-use crate::service::{Service, ServiceError};
-use crate::shard_client::{ShardClient, list_replica_sets};
-use crate::{EventFilter, FieldTally};
+use crate::replica::schemas::SchemaHistory;
+use crate::replica::service::Service;
+use crate::rpc::reconcile::has_quorum;
+use crate::rpc::service_error::ServiceError;
+use crate::rpc::shard_client::{ShardClient, list_replica_sets};
+use crate::rpc::shard_request::{QuorumRead, ShardResponse};
+use crate::{EventFilter, FieldStatistics};
 
 const MAX_CONCURRENT_LEAVES: usize = 4;
 /// About the size of an event's JSON without its payload.
@@ -46,11 +49,22 @@ pub(crate) struct ScanLeaves {
     pub(super) max_bytes: u64,
 }
 
+/// An entry that matches, or whose expired payload can have matched.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LeafMatch {
+    pub(super) sequence: u64,
+    /// Tells most branches of a fork apart.
+    pub(super) hlc: u64,
+    /// The checksum of the payload, if the filter has read it. It tells the other branches apart.
+    pub(super) payload_checksum: Option<u32>,
+    /// The result of [`EventFilter::encode_fields`].
+    pub(super) fields: Option<String>,
+}
+
 /// What replicas hold of one leaf.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LeafScan {
-    /// The sequence and the `hlc` of each entry that can match. The `hlc` tells the branches of a fork apart.
-    pub(super) matches: Vec<(u64, u64)>,
+    pub(super) matches: Vec<LeafMatch>,
     /// The entries that retention has deleted.
     pub(super) expired: SequenceSet,
     /// Where the next batch continues, if the leaf is too large for this one. No further leaf is scanned then.
@@ -84,9 +98,10 @@ impl ScanLeaves {
         records: Vec<StoredRecord>,
         sequences: SequenceRange,
         expiry_set: &ExpirySet,
+        schemas: &SchemaHistory,
     ) -> Result<LeafScan, ServiceError> {
-        let (mut scan, mut decoded, mut tally) =
-            (LeafScan::default(), DecodedSegment::default(), FieldTally::default());
+        let (mut scan, mut decoded, mut match_counts) =
+            (LeafScan::default(), DecodedSegment::default(), FieldStatistics::default());
         // No token digest of the result is read.
         for record in expiry_set.filter_records(records, 0)? {
             let summary = record.get_summary();
@@ -103,11 +118,16 @@ impl ScanLeaves {
             for entry in decoded.iter_entries().filter(|entry| sequences.contains(entry.header.sequence)) {
                 // An expired payload can have matched, which the coordinator reports as a gap.
                 let payload = entry.payload.get_bytes().filter(|_| self.filter.needs_payload());
-                let header = &entry.header;
-                if self.filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent)
-                    && payload.is_none_or(|bytes| self.filter.matches_payload(entry.event_type, bytes, &mut tally))
-                {
-                    scan.matches.push((header.sequence, header.hlc));
+                let (Header { sequence, hlc, pose, flags, .. }, filter) = (entry.header, &self.filter);
+                if !filter.matches_header(entry.event_type, entry.zone, pose, flags.urgent) {
+                    continue;
+                }
+                let format = schemas.get_format(entry.event_type, sequence);
+                let values =
+                    payload.map(|bytes| filter.match_payload(entry.event_type, bytes, format, &mut match_counts));
+                if let Some(values) = values.unwrap_or_else(|| Some(vec![None; filter.selected_paths.len()])) {
+                    let (payload_checksum, fields) = (payload.map(compute_checksum), filter.encode_fields(&values));
+                    scan.matches.push(LeafMatch { sequence, hlc, payload_checksum, fields });
                     scan.byte_count += EVENT_BYTES + summary.payload_bytes / summary.range.sequences.get_count();
                 }
             }
@@ -172,9 +192,11 @@ impl Service {
             if !selection.is_empty() {
                 let mut records = store.read_selected_records(&stream, selection, usize::MAX).await?.records;
                 records.retain(|record| request.can_match(record.get_summary()));
+                // A robot's live events arrive before its backlog, and a stream cannot wait for that.
+                let schemas = self.load_record_schemas(&request.filter, stream, &records).await?.ignore_holes();
                 let (request, expiry_set) =
                     (request.clone(), self.control.get_state().select_read_expiries(stream.chain));
-                let find_matches = move || request.find_matches(records, sequences, &expiry_set);
+                let find_matches = move || request.find_matches(records, sequences, &expiry_set, &schemas);
                 scan = self.platform.run_blocking(WorkClass::Query, find_matches).await?;
             }
             scan.next_sequence = next_sequence;
@@ -215,15 +237,20 @@ impl ShardClient {
         let merge_scans = |index: usize| {
             let mut merged = LeafScan::default();
             for scan in replies.iter().map(|(_, (scans, _))| &scans[index]) {
-                merged.matches.extend(&scan.matches);
+                merged.matches.extend_from_slice(&scan.matches);
                 scan.expired.get_ranges().iter().for_each(|range| merged.expired.insert(*range));
                 merged.held_count = merged.held_count.max(scan.held_count);
                 merged.is_complete |= scan.is_complete;
                 merged.next_sequence = merged.next_sequence.into_iter().chain(scan.next_sequence).min();
             }
-            merged.matches.retain(|(sequence, _)| merged.next_sequence.is_none_or(|next| *sequence < next));
-            merged.matches.sort_unstable();
-            merged.matches.dedup();
+            merged.matches.retain(|found| merged.next_sequence.is_none_or(|next| found.sequence < next));
+            // One replica can still have a payload that another replica has removed.
+            merged.matches.sort_unstable_by(|left, right| right.cmp(left));
+            merged.matches.dedup_by(|next, found| {
+                (next.sequence, next.hlc) == (found.sequence, found.hlc)
+                    && next.payload_checksum.is_none_or(|checksum| Some(checksum) == found.payload_checksum)
+            });
+            merged.matches.reverse();
             let has_confirmed = |node| {
                 replies.iter().any(|(sender, (scans, is_up_to_date))| {
                     *sender == node && *is_up_to_date && scans[index].is_confirmed

@@ -9,9 +9,11 @@
 mod cursor;
 mod delivery;
 mod leaf_scan;
+mod reported_losses;
 mod selection;
 mod shard_reader;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
@@ -20,22 +22,22 @@ use cbb_api::stream::{GapReason, StreamGap};
 use cbb_api::window::format_time;
 use cbb_control_state::ControlState;
 use cbb_evidence::Interval;
-use cbb_format::{Hash, NANOSECONDS_PER_SECOND, Pose};
+use cbb_format::{Hash, NANOSECONDS_PER_SECOND, Pose, ShardId};
 use cbb_transparency::{LogError, Transparency};
 use futures::StreamExt;
+
+use self::cursor::MAX_PENDING_LEAVES;
+use self::reported_losses::list_reported_losses;
+use self::selection::StreamSelection;
+use self::shard_reader::{ShardOutput, ShardReader};
+use crate::engine::MAX_OPEN_STREAMS;
+use crate::evaluation::session::QuerySession;
+use crate::{QueryError, ScopedEngine};
 
 pub use cursor::StreamCursor;
 pub(crate) use leaf_scan::ScanLeaves;
 pub use selection::StreamFilter;
 
-use self::cursor::MAX_PENDING_LEAVES;
-use self::selection::StreamSelection;
-use self::shard_reader::{ShardOutput, ShardReader};
-use crate::session::Session;
-use crate::{QueryError, ScopedEngine};
-
-/// The open streams of one node, above which only a user with less than an equal share gets another.
-pub(crate) const MAX_OPEN_STREAMS: usize = 128;
 /// The size of a batch's events. Each shard of a batch exceeds its share by a factor of about two, and one segment.
 const BATCH_BYTES: u64 = 4 << 20;
 /// Further shards take their turn in the next batch.
@@ -45,7 +47,6 @@ const MAX_CONCURRENT_SHARDS: usize = 32;
 const CLOCK_MARGIN_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 /// The log has an event at most this long after its receipt, unless the log has stalled.
 const LOG_DELAY_NS: i64 = 60 * NANOSECONDS_PER_SECOND;
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A saved event that matches the filter.
 #[derive(Clone, Debug)]
@@ -59,6 +60,10 @@ pub struct StreamEvent {
     pub pose: Option<Pose>,
     /// The bounds of the true time, by the anchors that are saved so far.
     pub interval: Interval,
+    /// The bounds of the time of the entry, which follows a late event.
+    pub entry_interval: Interval,
+    /// The robot's clock at the entry.
+    pub wall_time: i64,
     /// One line with the fields of a query's event, and `site`.
     pub json: Bytes,
     hlc: u64,
@@ -76,6 +81,14 @@ pub struct StreamBatch {
     pub has_more: bool,
     /// How many shards or ranges wait for replicas. The cursor keeps them, and later reads repeat them.
     pub delayed_count: usize,
+}
+
+impl StreamCursor {
+    /// Returns the shards of which the log has entries that the cursor has neither passed nor reported as a gap.
+    pub fn list_unread_shards(&self) -> BTreeSet<ShardId> {
+        let pending_shards = self.pending.iter().filter(|leaf| !leaf.is_reported).map(|leaf| leaf.shard);
+        self.shards.iter().map(|(shard, _)| *shard).chain(pending_shards).collect()
+    }
 }
 
 impl From<LogError> for QueryError {
@@ -105,8 +118,8 @@ impl ScopedEngine {
             return Ok(StreamCursor::new(&state, state.transparency.frontier.get_size(), log.get_time()));
         };
         let index = log.find_index_before(&state, from_ns.saturating_sub(CLOCK_MARGIN_NS)).await?;
-        // The first batch reports each rollback and restore since `from_ns`.
-        Ok(StreamCursor { gap_count: 0, ..StreamCursor::new(&state, index, from_ns) })
+        // The first batch reports each rollback, restore and loss since `from_ns`.
+        Ok(StreamCursor { gap_count: 0, finding_count: 0, ..StreamCursor::new(&state, index, from_ns) })
     }
 
     /// Fails if `filter` names a site or a robot that the caller cannot read, or no read can continue from `cursor`.
@@ -132,9 +145,10 @@ impl ScopedEngine {
         let session = self.start_stream_session().await?;
         let (state, mut cursor) = (&*session.state, cursor.clone());
         cursor.check_fleet(state)?;
-        let mut gaps = Vec::from_iter(account_for_lost_history(log, state, &mut cursor).await?);
-
         let selection = StreamSelection::new(&session, filter);
+        let mut gaps = list_reported_losses(state, &selection, &cursor);
+        gaps.extend(account_for_lost_history(log, state, &mut cursor).await?);
+
         cursor.advance_to_head(state, &selection.list_shards(state));
         let due_leaves = cursor.take_due_leaves(session.get_time());
         let shards = Vec::from_iter(cursor.shards.drain(..cursor.shards.len().min(MAX_SHARDS_PER_BATCH)));
@@ -175,16 +189,14 @@ impl ScopedEngine {
 
     /// Returns a session on the latest committed state. An older state could pass for a rollback, and
     /// would leave a reader of a node that is cut off without events.
-    async fn start_stream_session(&self) -> Result<Session, QueryError> {
-        let (mut session, control) = (self.start_lookup_session().await, &self.0.cluster.control);
-        // The log also grows while a gap is open, during which no state counts as confirmed.
-        if !session.is_state_confirmed {
-            let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, control.confirm_version()).await;
-            if !matches!(confirmation, Ok(Ok(_))) {
-                return Err(QueryError::Unavailable("no leader confirms this node's transparency log".into()));
-            }
-            session = self.create_session(true, true);
+    async fn start_stream_session(&self) -> Result<QuerySession, QueryError> {
+        // The log also grows while a gap is open, during which no state counts as confirmed for a query.
+        if !self.0.cluster.confirm_version().await {
+            return Err(QueryError::Unavailable("no leader confirms this node's transparency log".into()));
         }
+        // The check of the era commits the expiries of a lost history.
+        self.0.cluster.control.confirm_lineage().await;
+        let session = self.create_session(true, true);
         match session.state.transparency.is_suspended() {
             true => Err(QueryError::Unavailable("the transparency log has not resumed since the restore".into())),
             false => Ok(session),

@@ -6,7 +6,7 @@ use cbb_control_state::{ControlState, Robot};
 use cbb_evidence::{Event, Selection};
 use cbb_format::{ShardId, SiteId};
 
-use crate::session::Session;
+use crate::evaluation::session::QuerySession;
 use crate::{EventFilter, QueryError};
 
 /// The conditions of a stream. An event must meet all that are set.
@@ -33,7 +33,13 @@ impl StreamFilter {
         Ok(Self { site, robots: selection.robots, events })
     }
 
-    pub(super) fn check_names(&self, session: &Session) -> Result<(), QueryError> {
+    /// Adds the fields at `paths` to each event.
+    pub fn select_fields(&mut self, paths: &[String]) -> Result<(), QueryError> {
+        self.events.selected_paths = crate::matching::filter::parse_selected_paths(paths)?;
+        Ok(())
+    }
+
+    pub(super) fn check_names(&self, session: &QuerySession) -> Result<(), QueryError> {
         self.site.as_deref().map(|name| session.find_permitted_site(name)).transpose()?;
         let selection = StreamSelection::new(session, self);
         for name in &selection.robots {
@@ -55,7 +61,7 @@ pub(super) struct StreamSelection {
 }
 
 impl StreamSelection {
-    pub(super) fn new(session: &Session, filter: &StreamFilter) -> Self {
+    pub(super) fn new(session: &QuerySession, filter: &StreamFilter) -> Self {
         let is_selected = |name: &String| {
             session.sites.contains(name) && filter.site.as_ref().is_none_or(|selected| selected == name)
         };

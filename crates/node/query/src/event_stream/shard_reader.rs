@@ -16,7 +16,7 @@ use super::delivery::LeafMatches;
 use super::leaf_scan::{LeafRange, LeafScan, ScanLeaves};
 use super::selection::StreamSelection;
 use super::{LOG_DELAY_NS, StreamEvent};
-use crate::session::Session;
+use crate::evaluation::session::QuerySession;
 
 /// One batch reads at most this many trees of a shard, and at most [`MAX_LEAVES`] of their leaves.
 const MAX_TREES: usize = 32;
@@ -51,7 +51,7 @@ impl ShardOutput {
 
 /// What the shards of one batch share.
 pub(super) struct ShardReader<'a> {
-    pub(super) session: &'a Session,
+    pub(super) session: &'a QuerySession,
     pub(super) log: &'a Transparency,
     pub(super) selection: &'a Arc<StreamSelection>,
     pub(super) min_receipt_ns: i64,

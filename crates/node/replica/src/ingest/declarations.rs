@@ -2,13 +2,14 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use cbb_format::RobotId;
 use cbb_platform::{FileSystem, WorkClass};
 use cbb_protocol::robot::Holdings;
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::local_node::LocalNode;
 
 const FILE_SUFFIX: &str = ".holdings";
 
@@ -18,6 +19,10 @@ pub(super) struct Declaration {
     pub robot: RobotId,
     pub submitted_by: String,
     pub holdings: Holdings,
+    /// Whether the robot has just sent `holdings`, and they reach the last entry that this node has of its last chain.
+    /// Those of an old image do not, and its fork can have no finding yet.
+    #[serde(skip)]
+    pub is_current: bool,
 }
 
 impl Declaration {
@@ -26,7 +31,16 @@ impl Declaration {
     }
 }
 
-impl Context {
+/// The declarations on disk, one file for each chain.
+pub(super) struct DeclarationFiles {
+    node: Arc<LocalNode>,
+}
+
+impl DeclarationFiles {
+    pub fn new(node: &Arc<LocalNode>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone() })
+    }
+
     pub(super) async fn save_declaration(&self, declaration: &Declaration) {
         let name = declaration.get_file_name();
         let mut bytes = postcard::to_stdvec(declaration).expect("a Vec has no size limit");
@@ -61,8 +75,9 @@ impl Context {
         &self,
         access: impl FnOnce(&dyn FileSystem, &Path) -> io::Result<T> + Send + 'static,
     ) -> T {
-        let (file_system, directory) = (self.platform.file_system.clone(), self.options.quarantine_directory.clone());
-        let result = self.platform.run_blocking(WorkClass::Disk, move || access(&*file_system, &directory)).await;
+        let (file_system, directory) =
+            (self.node.platform.file_system.clone(), self.node.options.quarantine_directory.clone());
+        let result = self.node.platform.run_blocking(WorkClass::Disk, move || access(&*file_system, &directory)).await;
         if let Err(error) = &result
             && error.kind() != io::ErrorKind::NotFound
         {

@@ -5,33 +5,55 @@
 
 use std::sync::Arc;
 
-use cbb_control_state::{ControlState, Robot};
-use cbb_crypto::sha256;
-use cbb_format::{ChainId, Finding, FindingKind, RobotId, Segment, StreamClass, StreamKey};
-use cbb_protocol::robot::Refusal;
+use bytes::Bytes;
+use cbb_control_state::Command;
+use cbb_format::{Finding, FindingKind, RobotId, Segment, StreamKey};
+use cbb_protocol::robot::{NodeMessage, Refusal};
+use tokio::time::timeout;
 
-use super::proposals::Registration;
-use super::verification::{Origin, VerifiedSegment};
-use crate::context::Context;
+use super::proposals::{CONTROL_TIMEOUT, Proposals, Registration};
+use super::session_table::RobotSession;
+use super::verification::{Origin, SegmentVerifier, VerifiedSegment};
+use crate::findings::Reporter;
+use crate::ingest::substitute_chains::derive_substitute_id;
+use crate::local_node::LocalNode;
 
-/// Returns the id under which the entries of `chain` are saved for `robot`, if another robot has registered `chain`.
-fn derive_substitute_id(chain: ChainId, robot: &Robot) -> ChainId {
-    ChainId(sha256(&[b"cbb disputed chain v1\0", &chain.0, robot.get_genesis_name().as_bytes()]).0)
+/// Resolves the disputes of two robots about one key or one chain.
+pub(super) struct ChainDisputes {
+    node: Arc<LocalNode>,
+    reporter: Arc<Reporter>,
+    proposals: Arc<Proposals>,
+    verifier: Arc<SegmentVerifier>,
 }
 
-/// Returns the stream with the entries of the disputed `chain` that `robot` has sent, if the registry has one.
-pub(super) fn find_substitute_stream(state: &ControlState, robot: RobotId, chain: ChainId) -> Option<StreamKey> {
-    let claimant = state.robots.get(robot).filter(|claimant| claimant.chains.len() > 1)?;
-    let chain = derive_substitute_id(chain, claimant);
-    claimant.has_chain(chain).then_some(StreamKey { robot, chain, class: StreamClass::Unsealed })
-}
+impl ChainDisputes {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        reporter: &Arc<Reporter>,
+        proposals: &Arc<Proposals>,
+        verifier: &Arc<SegmentVerifier>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            reporter: reporter.clone(),
+            proposals: proposals.clone(),
+            verifier: verifier.clone(),
+        })
+    }
 
-/// Returns whether `owner` was enrolled with `chain`. An enrolment has the genesis entry, so nobody can dispute that chain.
-pub(super) fn is_enrolment_chain(owner: &Robot, chain: ChainId) -> bool {
-    owner.chains.first().is_some_and(|first| (first.id, first.registered_at) == (chain, owner.enrolled_at))
-}
+    /// If the chain of `segment` shows that the key of `session` is another robot's too, gives the key to that robot,
+    /// closes `session`, and returns the refusal. The next connection is then that robot's.
+    pub(super) async fn transfer_shared_key(&self, session: &RobotSession, segment: &Bytes) -> Result<(), Refusal> {
+        let Ok(Segment { chain, .. }) = Segment::parse(segment.clone()) else { return Ok(()) };
+        let Some((robot, key)) = self.node.control.get_state().robots.find_key_sharer(session.robot, &chain) else {
+            return Ok(());
+        };
+        let _ = timeout(CONTROL_TIMEOUT, self.node.control.propose(Command::TransferRobotKey { robot, key })).await;
+        let cause = format!("key_id={key} is enrolled for two robots, and chain {chain} is that of the other one");
+        session.send(NodeMessage::Rejected { cause: cause.clone() }, 0);
+        Err(self.node.create_unavailable_refusal(cause))
+    }
 
-impl Context {
     /// Reports the dispute with `owner`, and returns the entries of `segment` under their registered substitute id.
     pub(super) async fn substitute_chain(
         self: &Arc<Self>,
@@ -39,7 +61,7 @@ impl Context {
         owner: RobotId,
         submitted_by: &str,
     ) -> Result<VerifiedSegment, Refusal> {
-        let (stream, state) = (segment.record.get_summary().stream, self.control.get_state());
+        let (stream, state) = (segment.record.get_summary().stream, self.node.control.get_state());
         let refuse = |cause: String| Refusal::Invalid { cause };
         let claimant = state.robots.get(stream.robot).ok_or_else(|| refuse("the robot is not enrolled".into()))?;
         let chain = derive_substitute_id(stream.chain, claimant);
@@ -48,15 +70,16 @@ impl Context {
             let consequence = format!("this robot's entries are saved without their seals, as chain {chain}");
             for (robot, detail) in [(owner, dispute.to_owned()), (stream.robot, format!("{dispute}; {consequence}"))] {
                 let stream = StreamKey { robot, ..stream };
-                let finding = self.create_chain_finding(FindingKind::InvalidSegment, stream, None, detail);
-                self.require_finding(Finding { submitted_by: submitted_by.to_owned(), ..finding }).await?;
+                let finding = self.reporter.create_chain_finding(FindingKind::InvalidSegment, stream, None, detail);
+                self.reporter.require_finding(Finding { submitted_by: submitted_by.to_owned(), ..finding }).await?;
             }
             // The id is a hash of the robot's name, so it overrules a claim as a genesis entry does.
-            self.propose_registration(Registration::Chain { robot: stream.robot, chain, has_genesis: true })
+            self.proposals
+                .propose_registration(Registration::Chain { robot: stream.robot, chain, has_genesis: true })
                 .map_err(|error| refuse(format!("cannot register a substitute for a disputed chain: {error}")))?;
         }
         let original = Segment::parse(segment.record.segment).map_err(|error| refuse(error.to_string()))?;
-        let verdict = self.verify_segment(stream.robot, &original.replace_chain(chain), Origin::Salvage).await;
+        let verdict = self.verifier.verify_segment(stream.robot, &original.replace_chain(chain), Origin::Salvage).await;
         let substitute = verdict.map_err(|_| refuse(format!("cannot save the segment as chain {chain}")))?;
         Ok(VerifiedSegment { new_keys: segment.new_keys, ..substitute })
     }

@@ -9,9 +9,11 @@ use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, Sequence
 use cbb_protocol::robot::Holdings;
 use parking_lot::Mutex;
 
-use super::declarations::Declaration;
-use super::disputed_chains::find_substitute_stream;
-use crate::context::Context;
+use super::declarations::{Declaration, DeclarationFiles};
+use crate::findings::Reporter;
+use crate::ingest::substitute_chains::find_substitute_stream;
+use crate::local_node::LocalNode;
+use crate::repair::Inventories;
 
 /// Lets this node's own copy of a just acknowledged segment land, which spares the peers a request.
 const SETTLE_DELAY: Duration = Duration::from_millis(300);
@@ -20,15 +22,21 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A robot can name any number of chains that do not exist.
 const MAX_UNREGISTERED_DECLARATIONS: usize = 8;
 
-/// The latest undecided declaration of each chain. One task checks each.
-#[derive(Default)]
-pub(super) struct UndecidedDeclarations(Mutex<BTreeMap<(RobotId, ChainId), Arc<Declaration>>>);
+/// Decides the declarations of robots.
+pub(super) struct HoleReporter {
+    node: Arc<LocalNode>,
+    reporter: Arc<Reporter>,
+    inventories: Arc<Inventories>,
+    files: Arc<DeclarationFiles>,
+    /// The latest undecided declaration of each chain. One task checks each.
+    undecided: Mutex<BTreeMap<(RobotId, ChainId), Arc<Declaration>>>,
+}
 
-pub(super) fn start(context: &Arc<Context>) {
-    let task_context = context.clone();
-    context.tasks.spawn(async move {
-        for declaration in task_context.load_declarations().await {
-            task_context.queue_declaration(declaration);
+pub(super) fn start(holes: &Arc<HoleReporter>) {
+    let task_holes = holes.clone();
+    holes.node.tasks.spawn(async move {
+        for declaration in task_holes.files.load_declarations().await {
+            task_holes.queue_declaration(declaration);
         }
     });
 }
@@ -39,11 +47,23 @@ fn iter_acknowledged_streams(state: &ControlState, robot: RobotId, chain: ChainI
     streams.into_iter().chain(find_substitute_stream(state, robot, chain))
 }
 
-impl Context {
+impl HoleReporter {
+    pub fn new(node: &Arc<LocalNode>, reporter: &Arc<Reporter>, inventories: &Arc<Inventories>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            reporter: reporter.clone(),
+            inventories: inventories.clone(),
+            files: DeclarationFiles::new(node),
+            undecided: Default::default(),
+        })
+    }
+
     /// Reports the entries that neither the robot nor any replica holds, once enough replicas have answered.
-    pub(super) fn check_declaration(self: &Arc<Self>, declaration: Declaration) {
-        if !self.find_unexplained_sequences(declaration.robot, &declaration.holdings).is_empty()
-            || self.create_resolution(declaration.robot).is_some()
+    pub(super) fn check_declaration(self: &Arc<Self>, mut declaration: Declaration) {
+        // A declaration can stay undecided until a wait starts, and the lost replicas can acknowledge entries meanwhile.
+        declaration.is_current = declaration.is_current && self.create_resolution(declaration.robot).is_some();
+        if declaration.is_current
+            || !self.find_unexplained_sequences(declaration.robot, &declaration.holdings).is_empty()
         {
             self.queue_declaration(declaration);
         }
@@ -52,32 +72,32 @@ impl Context {
     /// Whether only a new declaration can end the wait of `robot` for lost replicas on this node.
     pub(super) fn needs_declaration(&self, robot: RobotId) -> bool {
         let is_deciding = || {
-            let undecided = self.ingest.declarations.0.lock();
+            let undecided = self.undecided.lock();
             undecided.range((robot, ChainId::ZERO)..).next().is_some_and(|((owner, _), _)| *owner == robot)
         };
         !is_deciding() && self.create_resolution(robot).is_some()
     }
 
-    /// Returns the command after which `robot` awaits no lost replica, if it awaits one.
+    /// Returns the command after which `robot` awaits no lost replica, if its declaration suffices for that.
     fn create_resolution(&self, robot: RobotId) -> Option<Command> {
-        let state = self.control.get_state();
-        let robot = state.robots.get(robot).filter(|robot| state.imports.has_lost_replicas(robot))?;
+        let state = self.node.control.get_state();
+        let robot = state.robots.get(robot).filter(|robot| state.awaits_declaration(robot))?;
         Some(Command::Import(ImportCommand::ResolveRobot { robot: robot.name.clone() }))
     }
 
     fn queue_declaration(self: &Arc<Self>, declaration: Declaration) {
         let key @ (robot, chain) = (declaration.robot, declaration.holdings.chain);
-        let mut undecided = self.ingest.declarations.0.lock();
+        let mut undecided = self.undecided.lock();
         let count = undecided.range((robot, ChainId::ZERO)..).take_while(|((owner, _), _)| *owner == robot).count();
         let is_admitted = count < MAX_UNREGISTERED_DECLARATIONS
-            || self.control.get_state().robots.get_by_chain(&chain).is_some_and(|owner| owner.id == robot);
+            || self.node.control.get_state().robots.get_by_chain(&chain).is_some_and(|owner| owner.id == robot);
         if is_admitted && undecided.insert(key, declaration.into()).is_none() {
-            self.tasks.spawn(self.clone().decide_declarations(key));
+            self.node.tasks.spawn(self.clone().decide_declarations(key));
         }
     }
 
     async fn decide_declarations(self: Arc<Self>, key: (RobotId, ChainId)) {
-        let (undecided, mut retry_interval) = (&self.ingest.declarations.0, MIN_RETRY_INTERVAL);
+        let (undecided, mut retry_interval) = (&self.undecided, MIN_RETRY_INTERVAL);
         let (mut saved_sequences, mut has_failed) = (SequenceSet::default(), false);
         loop {
             let declaration = undecided.lock()[&key].clone();
@@ -85,20 +105,22 @@ impl Context {
             // An acknowledged entry that this node lacks is usually on its peers, and is not worth a sync.
             let admits_gap = !missing.subtract(&declaration.holdings.acknowledged).is_empty();
             if (admits_gap || has_failed) && !missing.subtract(&saved_sequences).is_empty() {
-                self.save_declaration(&declaration).await;
+                self.files.save_declaration(&declaration).await;
                 saved_sequences = missing;
             }
             tokio::time::sleep(SETTLE_DELAY).await;
             has_failed = !self.report_holes(&declaration).await;
-            if let Some(command) = self.create_resolution(declaration.robot).filter(|_| !has_failed) {
-                has_failed = self.control.propose(command).await.is_err();
+            if let Some(command) =
+                self.create_resolution(declaration.robot).filter(|_| declaration.is_current && !has_failed)
+            {
+                has_failed = self.node.control.propose(command).await.is_err();
             }
             if has_failed {
                 tokio::time::sleep(retry_interval).await;
                 retry_interval = retry_interval.mul_f64(1.1).min(MAX_RETRY_INTERVAL);
                 continue;
             }
-            self.remove_declaration(&declaration).await;
+            self.files.remove_declaration(&declaration).await;
             saved_sequences = SequenceSet::default();
             let mut undecided = undecided.lock();
             if Arc::ptr_eq(&undecided[&key], &declaration) {
@@ -117,9 +139,9 @@ impl Context {
     pub(super) fn find_missing_sequences(&self, robot: RobotId, chain: ChainId, entry_count: u64) -> SequenceSet {
         let mut missing: SequenceSet =
             entry_count.checked_sub(1).map(|last| SequenceRange::new(0, last)).into_iter().collect();
-        let state = self.control.get_state();
+        let state = self.node.control.get_state();
         for stream in iter_acknowledged_streams(&state, robot, chain) {
-            missing = missing.subtract(&self.list_held_sequences(&stream));
+            missing = missing.subtract(&self.node.list_held_sequences(&stream));
         }
         let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
         findings
@@ -135,19 +157,19 @@ impl Context {
     async fn report_holes(&self, declaration: &Declaration) -> bool {
         let (robot, holdings) = (declaration.robot, &declaration.holdings);
         let mut missing = self.find_unexplained_sequences(robot, holdings);
-        let state = self.control.get_state();
+        let state = self.node.control.get_state();
         let Some(shard) = state.get_robot_shard(robot).filter(|_| !missing.is_empty()) else {
             return true;
         };
         let nodes: Vec<_> = shard.list_nodes().into_iter().collect();
-        let inventories = self.fetch_inventories(&nodes, &state, &[robot]).await;
+        let inventories = self.inventories.fetch_inventories(&nodes, &state, &[robot]).await;
         let streams = inventories.values().flat_map(|inventory| &inventory.streams);
         let acknowledged_streams = Vec::from_iter(iter_acknowledged_streams(&state, robot, holdings.chain));
         for stream in streams.filter(|stream| acknowledged_streams.contains(&stream.key)) {
             stream.ranges.iter().for_each(|range| missing.remove(range.sequences));
         }
         if !missing.is_empty() {
-            if self.store.import_shared_catalog().await.is_ok() {
+            if self.node.store.import_shared_catalog().await.is_ok() {
                 missing = missing.intersect(&self.find_unexplained_sequences(robot, holdings));
             } else if !missing.intersect(&holdings.acknowledged).is_empty() {
                 // Acknowledged entries can be in the archive.
@@ -161,7 +183,8 @@ impl Context {
             .chain([&shard.replicas])
             .all(|replicas| replicas.iter().filter(is_up_to_date).count() >= QUORUM_SIZE);
         // A node that is still recovering can lack what the archive has.
-        let have_all_answered = nodes.iter().all(|node| is_up_to_date(&node) || self.control.is_declared_lost(*node));
+        let have_all_answered =
+            nodes.iter().all(|node| is_up_to_date(&node) || self.node.control.is_declared_lost(*node));
         // During a restoration, the shard map can still lack the nodes that hold the entries.
         if state.is_being_restored() && !missing.is_empty() {
             return false;
@@ -189,9 +212,11 @@ impl Context {
             is_decided &= is_confirmed || sequences.is_empty();
             let max_count = if is_confirmed { MAX_FINDINGS_PER_ROBOT_AND_KIND as usize } else { 0 };
             for range in sequences.get_ranges().iter().take(max_count) {
-                let finding = self.create_chain_finding(kind, stream, Some(*range), detail.to_owned());
-                is_decided &=
-                    self.report_finding(Finding { submitted_by: declaration.submitted_by.clone(), ..finding }).await;
+                let finding = self.reporter.create_chain_finding(kind, stream, Some(*range), detail.to_owned());
+                is_decided &= self
+                    .reporter
+                    .report_finding(Finding { submitted_by: declaration.submitted_by.clone(), ..finding })
+                    .await;
             }
         }
         is_decided

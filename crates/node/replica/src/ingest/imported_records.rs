@@ -7,9 +7,14 @@ use cbb_format::{Segment, SequenceRange, StoredRecord, StreamClass, StreamKey, S
 use cbb_platform::WorkClass;
 use cbb_protocol::robot::{Refusal, describe_unknown_key};
 
-use super::SubmitError;
-use super::verification::{Candidate, Defect, Origin, Verdict, verify_segments};
-use crate::context::Context;
+use super::proposals::Proposals;
+use super::registration::Registrar;
+use super::revoked_copies::save_originals;
+use super::verification::{Candidate, Defect, Origin, SegmentVerifier, Verdict, verify_segments};
+use crate::SubmitError;
+use crate::local_node::LocalNode;
+use crate::quorum::QuorumWriter;
+use crate::time::TimeSource;
 
 /// How far the metadata of imported records is believed. Seals are always verified.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,7 +28,10 @@ pub enum Trust {
 /// Returns the owner of the chain of `segment` or, unless that has the key of the first seal, the owner of this key.
 fn find_author<'a>(state: &'a ControlState, segment: &Segment) -> Option<&'a Arc<Robot>> {
     let chain_owner = state.robots.get_by_chain(&segment.chain);
-    let other_key = segment.seals.first().filter(|seal| chain_owner.is_none_or(|it| it.get_key(seal.key_id).is_none()));
+    let other_key = segment
+        .seals
+        .first()
+        .filter(|seal| chain_owner.is_none_or(|chain_owner| chain_owner.get_key(seal.key_id).is_none()));
     other_key.and_then(|seal| state.robots.get_by_key_id(seal.key_id)).or(chain_owner)
 }
 
@@ -34,6 +42,8 @@ fn keep_receipt(verified: StoredRecord, stored: &Summary) -> StoredRecord {
         // A query compares the receipt with the revocation.
         (StreamClass::AfterRevocation, StreamClass::Sealed) => StreamClass::Sealed,
         (StreamClass::Sealed, StreamClass::AfterRevocation) => StreamClass::AfterRevocation,
+        // Retention can have removed every payload of a payload segment.
+        (StreamClass::Unsealed, StreamClass::Payloads) => StreamClass::Payloads,
         (class, _) => class,
     };
     // The payloads from which the summary was extracted are gone.
@@ -46,7 +56,35 @@ fn keep_receipt(verified: StoredRecord, stored: &Summary) -> StoredRecord {
     verified.replace_summary(summary)
 }
 
-impl Context {
+/// Saves the records of another disk.
+pub(crate) struct RecordImporter {
+    node: Arc<LocalNode>,
+    time: Arc<TimeSource>,
+    quorum: Arc<QuorumWriter>,
+    proposals: Arc<Proposals>,
+    verifier: Arc<SegmentVerifier>,
+    registrar: Arc<Registrar>,
+}
+
+impl RecordImporter {
+    pub(super) fn new(
+        node: &Arc<LocalNode>,
+        time: &Arc<TimeSource>,
+        quorum: &Arc<QuorumWriter>,
+        proposals: &Arc<Proposals>,
+        verifier: &Arc<SegmentVerifier>,
+        registrar: &Arc<Registrar>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            time: time.clone(),
+            quorum: quorum.clone(),
+            proposals: proposals.clone(),
+            verifier: verifier.clone(),
+            registrar: registrar.clone(),
+        })
+    }
+
     /// Saves `records`, which are in the order of their chain. Returns the ranges that were refused, with their causes.
     pub async fn import_records(
         self: &Arc<Self>,
@@ -60,18 +98,18 @@ impl Context {
             for (stored, verdict) in records.iter().zip(self.verify_imported_records(&records, trust).await) {
                 handled_count += 1;
                 let mut refuse = |cause| refusals.push((stored.get_summary().range.sequences, cause));
-                match self.accept_routine_segment(verdict).map_err(|verdict| *verdict) {
+                match self.registrar.accept_routine_segment(verdict).map_err(|verdict| *verdict) {
                     Ok(record) => accepted.push(record),
                     Err(Err(Defect::Invalid { cause, .. })) => refuse(cause),
                     Err(Err(Defect::UnknownKey(key_id))) => refuse(describe_unknown_key(key_id)),
-                    Err(Ok(segment)) => match self.register_segment(&segment, submitted_by).await {
+                    Err(Ok(segment)) => match self.registrar.register_segment(&segment, submitted_by).await {
                         Err(Refusal::Invalid { cause }) => refuse(cause),
                         Err(Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. }) => {
                             return Err(SubmitError::Unavailable(cause));
                         }
                         Ok(()) => {
-                            self.wait_for_registrations(segment.record.get_summary().stream.robot).await;
-                            accepted.push(self.save_originals(segment.record).await?);
+                            self.proposals.wait_for_registrations(segment.record.get_summary().stream.robot).await;
+                            accepted.push(save_originals(&self.node, &self.quorum, segment.record).await?);
                             // The verdicts on the later records lack this chain or key.
                             if !segment.is_chain_registered || !segment.new_keys.is_empty() {
                                 break;
@@ -81,16 +119,16 @@ impl Context {
                 }
             }
             records.drain(..handled_count);
-            self.save_records(accepted).await?;
+            self.quorum.save_records(accepted).await?;
         }
-        self.live_admission.yield_to_live_segments().await;
+        self.node.overload.yield_to_live_segments().await;
         Ok(refusals)
     }
 
     async fn verify_imported_records(self: &Arc<Self>, records: &[StoredRecord], trust: Trust) -> Vec<Verdict> {
-        let (context, records) = (self.clone(), records.to_vec());
-        let (state, received_at) = (self.get_provisional_state(None), self.get_receipt_time());
-        let origin = if trust == Trust::Member { Origin::Import } else { Origin::Robot };
+        let (importer, records) = (self.clone(), records.to_vec());
+        let (state, received_at) = (self.proposals.get_provisional_state(None), self.time.get_receipt_time());
+        let origin = if trust == Trust::Member { Origin::Import } else { Origin::HandOff };
         let verify = move || {
             let create_candidate = |record: &StoredRecord| {
                 let segment = Segment::parse(record.segment.clone());
@@ -98,8 +136,12 @@ impl Context {
                 // No robot has the default id, so the verification refuses the segment.
                 Candidate { robot: author.map(|robot| robot.id).unwrap_or_default(), segment, origin }
             };
-            let verdicts =
-                verify_segments(&context, &state, records.iter().map(create_candidate).collect(), received_at);
+            let verdicts = verify_segments(
+                &importer.verifier,
+                &state,
+                records.iter().map(create_candidate).collect(),
+                received_at,
+            );
             let adjust = |(verdict, stored): (Verdict, &StoredRecord)| {
                 let mut segment = verdict?;
                 if trust == Trust::Member {
@@ -109,6 +151,6 @@ impl Context {
             };
             verdicts.into_iter().zip(&records).map(adjust).collect()
         };
-        self.platform.run_blocking(WorkClass::Repair, verify).await
+        self.node.platform.run_blocking(WorkClass::Repair, verify).await
     }
 }

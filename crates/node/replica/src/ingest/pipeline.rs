@@ -5,54 +5,38 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, ChainRange, RobotId, Segment, StoredRecord};
-use cbb_platform::{EventLoopKind, Permit, WorkClass, get_event_loop_index};
-use cbb_protocol::robot::{NodeMessage, Refusal, describe_unknown_key};
+use cbb_format::{ChainId, ChainRange, Segment, StoredRecord, StreamClass};
+use cbb_platform::{Clock, EventLoopKind, Permit, WorkClass};
+use cbb_protocol::robot::{NodeMessage, Refusal};
 use cbb_storage::Priority;
 use futures::future::Either;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use super::session_table::Session;
-use super::verification::{Candidate, Origin, Verdict, verify_segments};
-use crate::context::Context;
-use crate::scheduler::{get_cost, get_flow};
-use crate::{WriteError, stats};
+use super::registration::Registrar;
+use super::revoked_copies::save_originals;
+use super::session_table::RobotSession;
+use super::verification::{Candidate, Origin, SegmentVerifier, Verdict, verify_segments};
+use crate::findings::Reporter;
+use crate::local_node::LocalNode;
+use crate::quorum::QuorumWriter;
+use crate::scheduler::{LiveAdmission, get_cost};
+use crate::time::TimeSource;
+use crate::{ReplicaOptions, WriteError, stats};
 
 /// A batch costs about a millisecond of CPU in wake-ups and messages, whatever its size. So it
 /// starts only at this size, after its interval, or for an urgent segment; it ends at twice the size.
 const LIVE_BATCH_BYTES: usize = 320 << 10;
+/// A live batch that is smaller than this after its interval waits for the next shared tick.
+const SMALL_BATCH_BYTES: usize = 128 << 10;
 const BACKLOG_BATCH_BYTES: usize = 2 << 20;
 const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// An event loop verifies no batch that decompresses to more than this, and spends at most one part in
 /// [`INLINE_TIME_DIVISOR`] of its time on verification. The rest is for its sockets.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 const INLINE_TIME_DIVISOR: u32 = 2;
-/// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
-/// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
-const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Segments that find no quorum keep their turns this long. Their robots resend them, so a node that
-/// throttles would otherwise spend all of its time on verifying them.
-const FAILED_TURN_DURATION: Duration = Duration::from_secs(3);
 /// How long a robot keeps back a segment whose comparison needs an unavailable archive.
 const ARCHIVE_RETRY_MS: u32 = 5000;
-
-/// Why a submitted segment or entry was not saved.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum SubmitError {
-    /// Submitting it again cannot succeed.
-    #[error("{0}")]
-    Invalid(String),
-    /// Submitting it again may succeed.
-    #[error("{0}")]
-    Unavailable(String),
-}
-
-impl From<WriteError> for SubmitError {
-    fn from(error: WriteError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum UploadClass {
@@ -76,13 +60,16 @@ impl UploadClass {
 }
 
 /// A segment that waits for its answer.
-pub(super) struct Upload {
-    pub session: Arc<Session>,
-    /// The segment's position among those of its connection.
-    pub index: u64,
-    pub bytes: Bytes,
-    pub arrived_at: Instant,
-    pub permits: Vec<Permit>,
+pub(crate) struct Upload {
+    pub(super) session: Arc<RobotSession>,
+    /// The segment's index among the segments of its connection.
+    pub(super) index: u64,
+    pub(super) bytes: Bytes,
+    pub(super) is_expedited: bool,
+    pub(super) arrived_at: Instant,
+    /// The event loop of the connection, on which a live segment is processed.
+    pub(super) event_loop_index: usize,
+    pub(super) permits: Vec<Permit>,
 }
 
 impl Upload {
@@ -90,11 +77,11 @@ impl Upload {
         self.session.send(message, get_cost(self.bytes.len()));
     }
 
-    pub fn refuse(&self, context: &Context, refusal: Refusal) {
+    fn refuse(&self, processor: &UploadProcessor, refusal: Refusal) {
         let counter = match refusal {
-            Refusal::Invalid { .. } => &context.stats.invalid_segments,
-            Refusal::Unavailable { .. } => &context.stats.unavailable_segments,
-            Refusal::Deferred { .. } => &context.stats.deferred_segments,
+            Refusal::Invalid { .. } => &processor.node.stats.invalid_segments,
+            Refusal::Unavailable { .. } => &processor.node.stats.unavailable_segments,
+            Refusal::Deferred { .. } => &processor.node.stats.deferred_segments,
         };
         stats::add(counter, 1);
         let segment = Segment::parse(self.bytes.clone()).ok().map(|segment| (segment.chain, segment.sequences));
@@ -107,6 +94,24 @@ struct Pipeline {
     sender: mpsc::UnboundedSender<Upload>,
     queued_bytes: AtomicUsize,
     is_due: Notify,
+}
+
+impl Pipeline {
+    /// Waits until the live batch whose first segment came at `arrived_at` is due.
+    ///
+    /// A small batch waits for a multiple of `small_batch_interval` on the wall clock. The nodes of a replica group so
+    /// replicate at the same moment, and share wake-ups and syncs. Clocks that differ only lose that saving.
+    async fn wait_for_live_batch(&self, arrived_at: Instant, options: &ReplicaOptions, clock: &dyn Clock) {
+        let is_due = timeout_at(arrived_at + options.live_batch_interval, self.is_due.notified()).await.is_ok();
+        if !is_due && self.queued_bytes.load(Ordering::Relaxed) < SMALL_BATCH_BYTES {
+            let arrival_time = clock.get_wall_time().saturating_sub(arrived_at.elapsed().as_nanos() as i64);
+            let phase = arrival_time.checked_rem_euclid(options.small_batch_interval.as_nanos() as i64).unwrap_or(0);
+            let tick = arrived_at + options.small_batch_interval - Duration::from_nanos(phase as u64);
+            if tick > Instant::now() {
+                let _ = timeout_at(tick, self.is_due.notified()).await;
+            }
+        }
+    }
 }
 
 /// The pipelines of backlog and of prioritized backlog, and then one for each live event loop.
@@ -127,12 +132,13 @@ impl Pipelines {
         (Self(pipelines), Queues(receivers))
     }
 
-    /// Queues `upload`. A live one stays on the calling thread.
-    pub fn submit(&self, class: UploadClass, upload: Upload, is_expedited: bool) {
+    /// Queues an admitted `upload`.
+    pub fn submit(&self, class: UploadClass, upload: Upload) {
+        let is_expedited = upload.is_expedited;
         let pipeline = &self.0[match class {
             UploadClass::Backlog => 0,
             UploadClass::Prioritized => 1,
-            UploadClass::Live => FIRST_LIVE_PIPELINE + get_event_loop_index().unwrap_or(0),
+            UploadClass::Live => FIRST_LIVE_PIPELINE + upload.event_loop_index,
         }];
         let cost = get_cost(upload.bytes.len());
         let queued_bytes = pipeline.queued_bytes.fetch_add(cost, Ordering::Relaxed);
@@ -145,29 +151,46 @@ impl Pipelines {
     }
 }
 
-pub(super) fn start(context: &Arc<Context>, queues: Queues) {
-    let executor = &context.platform.executor;
+/// Takes the uploads of all connections from their admission to their answers.
+pub(super) struct UploadProcessor {
+    node: Arc<LocalNode>,
+    time: Arc<TimeSource>,
+    reporter: Arc<Reporter>,
+    quorum: Arc<QuorumWriter>,
+    verifier: Arc<SegmentVerifier>,
+    registrar: Arc<Registrar>,
+    pub pipelines: Pipelines,
+    pub live_admission: Arc<LiveAdmission<Upload>>,
+}
+
+pub(super) fn start(processor: &Arc<UploadProcessor>, queues: Queues) {
+    let executor = &processor.node.platform.executor;
     for (index, queue) in queues.0.into_iter().enumerate() {
         let (class, event_loop) = match index {
             0 => (UploadClass::Backlog, executor.select_event_loop(EventLoopKind::BulkWrites)),
             1 => (UploadClass::Prioritized, executor.select_event_loop(EventLoopKind::BulkWrites)),
             _ => (UploadClass::Live, executor.get_event_loop(EventLoopKind::Live, index - FIRST_LIVE_PIPELINE)),
         };
-        context.tasks.spawn_on(&event_loop, collect_batches(context.clone(), class, index, queue));
+        processor.node.tasks.spawn_on(&event_loop, collect_batches(processor.clone(), class, index, queue));
     }
 }
 
 async fn collect_batches(
-    context: Arc<Context>,
+    processor: Arc<UploadProcessor>,
     class: UploadClass,
     index: usize,
     mut queue: mpsc::UnboundedReceiver<Upload>,
 ) {
-    let interval =
-        if class == UploadClass::Live { context.options.live_batch_interval } else { BACKLOG_BATCH_INTERVAL };
-    let (pipeline, mut next_inline_time) = (&context.ingest.pipelines.0[index], Instant::now());
+    let (pipeline, mut next_inline_time) = (&processor.pipelines.0[index], Instant::now());
     while let Some(first) = queue.recv().await {
-        let _ = tokio::time::timeout_at(first.arrived_at + interval, pipeline.is_due.notified()).await;
+        match class {
+            UploadClass::Live => {
+                pipeline
+                    .wait_for_live_batch(first.arrived_at, &processor.node.options, &*processor.node.platform.clock)
+                    .await
+            }
+            _ => drop(timeout_at(first.arrived_at + BACKLOG_BATCH_INTERVAL, pipeline.is_due.notified()).await),
+        }
         let mut next = Some(first);
         while next.is_some() {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
@@ -177,8 +200,8 @@ async fn collect_batches(
                 next = queue.try_recv().ok();
             }
             pipeline.queued_bytes.fetch_sub(batch_bytes, Ordering::Relaxed);
-            let verdicts = start_verification(&context, class, &batch, &mut next_inline_time);
-            context.tasks.spawn(process_batch(context.clone(), class, batch, verdicts));
+            let verdicts = start_verification(&processor, class, &batch, &mut next_inline_time);
+            processor.node.tasks.spawn(process_batch(processor.clone(), class, batch, verdicts));
         }
     }
 }
@@ -186,7 +209,7 @@ async fn collect_batches(
 /// Verifies a small live batch on this thread, where its bytes are in the cache, unless the thread has
 /// used its share of time until `next_inline_time`. Every other batch goes to a pool.
 fn start_verification(
-    context: &Arc<Context>,
+    processor: &Arc<UploadProcessor>,
     class: UploadClass,
     uploads: &[Upload],
     next_inline_time: &mut Instant,
@@ -194,163 +217,211 @@ fn start_verification(
     let candidates: Vec<_> =
         uploads.iter().map(|upload| Candidate::new(upload.session.robot, &upload.bytes, Origin::Robot)).collect();
     let is_small = candidates.iter().map(Candidate::get_uncompressed_length).sum::<usize>() <= MAX_INLINE_BYTES;
-    let (state, received_at, start) = (context.control.get_state(), context.get_receipt_time(), Instant::now());
+    let (state, received_at, start) =
+        (processor.node.control.get_state(), processor.time.get_receipt_time(), Instant::now());
     let work_class = match class {
         UploadClass::Live if start >= *next_inline_time && is_small => {
-            let verdicts = verify_segments(context, &state, candidates, received_at);
+            let verdicts = verify_segments(&processor.verifier, &state, candidates, received_at);
             *next_inline_time = start + start.elapsed() * INLINE_TIME_DIVISOR;
             return Either::Left(std::future::ready(verdicts));
         }
         _ => class.get_work_class(),
     };
-    let job_context = context.clone();
+    let job_processor = processor.clone();
     Either::Right(
-        context
-            .platform
-            .run_blocking(work_class, move || verify_segments(&job_context, &state, candidates, received_at)),
+        processor.node.platform.run_blocking(work_class, move || {
+            verify_segments(&job_processor.verifier, &state, candidates, received_at)
+        }),
     )
 }
 
 async fn process_batch(
-    context: Arc<Context>,
+    processor: Arc<UploadProcessor>,
     class: UploadClass,
     uploads: Vec<Upload>,
     verdicts: impl Future<Output = Vec<Verdict>>,
 ) {
     let (started_at, verdicts) = (Instant::now(), verdicts.await);
     let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
-    for (mut upload, verdict) in uploads.into_iter().zip(verdicts) {
-        match context.accept_routine_segment(verdict) {
+    for (upload, verdict) in uploads.into_iter().zip(verdicts) {
+        match processor.registrar.accept_routine_segment(verdict) {
             Ok(record) => {
+                if let Err(refusal) = processor.registrar.check_payload_quota(&upload.session, &record) {
+                    if class == UploadClass::Live {
+                        processor.release_live_window(std::slice::from_ref(&upload), None);
+                    }
+                    upload.refuse(&processor, refusal);
+                    continue;
+                }
                 accepted.push(upload);
                 records.push(((record.get_summary().stream.chain, record.get_summary().range), record));
             }
             // Findings and registrations wait for the control plane, so they must not hold up the batch.
             Err(verdict) => {
-                // Nor may they keep a turn of a node that throttles.
-                upload.permits.retain(|_| class != UploadClass::Live);
-                let task_context = context.clone();
-                context.tasks.spawn(async move {
-                    let context = task_context;
-                    let Session { robot, description, .. } = &*upload.session;
+                // Nor may they keep a part of the window.
+                if class == UploadClass::Live {
+                    processor.release_live_window(std::slice::from_ref(&upload), None);
+                }
+                let task_processor = processor.clone();
+                processor.node.tasks.spawn(async move {
+                    let processor = task_processor;
+                    let RobotSession { robot, description, .. } = &*upload.session;
                     let resolve = async {
-                        let record = context
+                        processor.registrar.disputes.transfer_shared_key(&upload.session, &upload.bytes).await?;
+                        let record = processor
+                            .registrar
                             .resolve_verdict(*robot, &upload.bytes, *verdict, Origin::Robot, description)
                             .await?;
                         // The record of a disputed chain has another chain id than the segment.
                         let chain = Segment::parse(upload.bytes.clone()).expect("the segment was verified").chain;
-                        let (range, result) = (record.get_summary().range, context.save_originals(record).await);
+                        let (range, result) = (
+                            record.get_summary().range,
+                            save_originals(&processor.node, &processor.quorum, record).await,
+                        );
                         Ok((
                             (chain, range),
-                            result.map_err(|error| context.create_unavailable_refusal(error.to_string()))?,
+                            result.map_err(|error| processor.node.create_unavailable_refusal(error.to_string()))?,
                         ))
                     };
                     match resolve.await {
-                        Ok(record) => save_uploads(&context, class, vec![upload], vec![record], Instant::now()).await,
-                        Err(refusal) => {
-                            upload.refuse(&context, refusal);
-                            release_uploads(&context, class, vec![upload]);
+                        Ok(record) => {
+                            save_uploads(&processor, class, vec![upload], vec![record], Instant::now(), |_| {}).await
                         }
+                        Err(refusal) => upload.refuse(&processor, refusal),
                     }
                 });
             }
         }
     }
-    save_uploads(&context, class, accepted, records, started_at).await;
-}
-
-fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) {
-    if let (UploadClass::Live, Some(oldest)) = (class, uploads.first()) {
-        let lengths = uploads.iter().map(|upload| upload.bytes.len());
-        context.live_admission.release(lengths, oldest.arrived_at.elapsed());
-    }
+    let release_window = |uploads: &[Upload]| {
+        if class == UploadClass::Live {
+            let first_arrival = uploads.iter().map(|upload| upload.arrived_at).min();
+            processor.release_live_window(uploads, first_arrival.map(|arrived_at| arrived_at.elapsed()));
+        }
+    };
+    save_uploads(&processor, class, accepted, records, started_at, release_window).await;
 }
 
 /// `records` has, for each of `uploads`, the chain and range to acknowledge, and the record to save.
+/// Calls `on_answered` when all uploads have their answers.
 async fn save_uploads(
-    context: &Arc<Context>,
+    processor: &Arc<UploadProcessor>,
     class: UploadClass,
     uploads: Vec<Upload>,
     records: Vec<((ChainId, ChainRange), StoredRecord)>,
     started_at: Instant,
+    on_answered: impl FnOnce(&[Upload]),
 ) {
     let (priority, lane_stats) = match class {
-        UploadClass::Live => (Priority::Live, &context.stats.live),
-        UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
+        UploadClass::Live => (Priority::Live, &processor.node.stats.live),
+        UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &processor.node.stats.backlog),
     };
     let (ranges, records): (Vec<_>, Vec<_>) = records.into_iter().unzip();
-    let mut has_no_quorum = false;
+    let has_payloads =
+        Vec::from_iter(records.iter().map(|record| record.get_summary().stream.class == StreamClass::Payloads));
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
-        has_no_quorum |= matches!(outcome, Err(WriteError::NoQuorum(_)));
         let (upload, (chain, range)) = (&uploads[index], ranges[index]);
         match outcome {
+            Ok(()) if has_payloads[index] => {
+                // The chain's own segments count the entries.
+                lane_stats.count_segment(0, upload.bytes.len(), upload.arrived_at.elapsed());
+                upload.send_answer(NodeMessage::PayloadsSaved { chain, range });
+            }
             Ok(()) => {
                 lane_stats.count_segment(range.sequences.get_count(), upload.bytes.len(), upload.arrived_at.elapsed());
                 upload.send_answer(NodeMessage::Saved {
                     chain,
                     range,
-                    is_forked: context.reporter.is_chain_forked(&chain),
+                    is_forked: processor.reporter.is_chain_forked(&chain),
                 });
             }
             // A deferral lets the robot's other segments pass this one.
-            Err(error @ WriteError::NeedsArchive) => {
-                upload.refuse(context, Refusal::Deferred { cause: error.to_string(), retry_after_ms: ARCHIVE_RETRY_MS })
-            }
-            Err(error) => upload.refuse(context, context.create_unavailable_refusal(error.to_string())),
+            Err(error @ WriteError::NeedsArchive) => upload
+                .refuse(processor, Refusal::Deferred { cause: error.to_string(), retry_after_ms: ARCHIVE_RETRY_MS }),
+            Err(error) => upload.refuse(processor, processor.node.create_unavailable_refusal(error.to_string())),
         }
     };
-    let stragglers = context.write_records(records, priority).wait_for_quorums(answer_upload).await;
+    let stragglers = processor.quorum.write_records(records, priority).wait_for_quorums(answer_upload).await;
+    let (mut stragglers, mut is_complete) = (std::pin::pin!(stragglers), false);
     if class == UploadClass::Backlog {
-        context.platform.scheduler.set_backlog_delay(started_at.elapsed());
+        let quorum_delay = started_at.elapsed();
+        processor.node.platform.scheduler.set_backlog_delay(quorum_delay);
+        // Backlog keeps its share of the budget while the third replica writes it, since a repair would cost more. A
+        // replica that needs over twice the quorum's time must not pace the others, and fetches what it misses.
+        is_complete = tokio::time::timeout(quorum_delay, &mut stragglers).await.is_ok();
+        tracing::debug!(?quorum_delay, delay = ?started_at.elapsed(), is_complete, count = uploads.len(), "saved backlog");
     }
-    let mut stragglers = std::pin::pin!(stragglers);
-    let is_complete =
-        class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();
-    if has_no_quorum && class == UploadClass::Live && context.live_admission.is_throttling() {
-        tokio::time::sleep(FAILED_TURN_DURATION).await;
-    }
-    release_uploads(context, class, uploads);
+    on_answered(&uploads);
+    drop(uploads);
     if !is_complete {
         stragglers.await;
     }
 }
 
-impl Context {
-    /// Verifies and saves a segment that a user, not the robot, delivers.
-    pub async fn submit_segment(
-        self: &Arc<Self>,
-        robot: RobotId,
-        bytes: Bytes,
-        submitted_by: &str,
-    ) -> Result<ChainRange, SubmitError> {
-        let flow = get_flow(WorkClass::Repair, self.get_robot_site(robot));
-        let _permit = self.platform.scheduler.transfers.acquire(flow, bytes.len()).await;
-        let result = self.save_salvaged_segment(robot, &bytes, submitted_by).await;
-        // Nobody can prove the key of a spool without its key entry, so the entries count as unsealed.
-        if let Err(SubmitError::Unavailable(cause)) = &result
-            && let Ok(segment) = Segment::parse(bytes)
-            && segment.seals.iter().any(|seal| *cause == describe_unknown_key(seal.key_id))
-        {
-            self.save_salvaged_segment(robot, &segment.replace_seals(&[]), submitted_by).await?;
-            return Err(SubmitError::Invalid(format!("{cause}; the entries are saved without their seals")));
-        }
-        result
+impl UploadProcessor {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        time: &Arc<TimeSource>,
+        reporter: &Arc<Reporter>,
+        quorum: &Arc<QuorumWriter>,
+        verifier: &Arc<SegmentVerifier>,
+        registrar: &Arc<Registrar>,
+        pipelines: Pipelines,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            time: time.clone(),
+            reporter: reporter.clone(),
+            quorum: quorum.clone(),
+            verifier: verifier.clone(),
+            registrar: registrar.clone(),
+            pipelines,
+            live_admission: Arc::new(LiveAdmission::new(node.options.live_budget_bytes, node.overload.clone())),
+        })
     }
 
-    async fn save_salvaged_segment(
-        self: &Arc<Self>,
-        robot: RobotId,
-        bytes: &Bytes,
-        submitted_by: &str,
-    ) -> Result<ChainRange, SubmitError> {
-        let verdict = self.verify_segment(robot, bytes, Origin::Salvage).await;
-        let result = self.resolve_verdict(robot, bytes, verdict, Origin::Salvage, submitted_by).await;
-        let record = result.map_err(|refusal| match refusal {
-            Refusal::Invalid { cause } => SubmitError::Invalid(cause),
-            Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => SubmitError::Unavailable(cause),
-        })?;
-        let range = record.get_summary().range;
-        self.save_records(vec![self.save_originals(record).await?]).await?;
-        Ok(range)
+    fn release_live_window(&self, uploads: &[Upload], max_latency: Option<Duration>) {
+        self.live_admission.release_window(uploads.iter().map(|upload| upload.bytes.len()), max_latency);
+        self.submit_admitted_uploads();
+    }
+
+    /// Starts the waiting live uploads that fit the window. Call it whenever the window may have grown.
+    pub fn submit_admitted_uploads(&self) {
+        for upload in self.live_admission.take_admitted_uploads() {
+            self.pipelines.submit(UploadClass::Live, upload);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_platform::TokioClock;
+
+    use super::*;
+
+    /// Returns the wait of a batch of `byte_count` that starts at `phase_ms` after a tick.
+    async fn measure_wait_ms(phase_ms: i64, byte_count: usize, urgent_delay_ms: u64) -> u128 {
+        let (pipelines, options) = (Pipelines::new(1).0, ReplicaOptions::new("quarantine".into()));
+        let (pipeline, start) = (&pipelines.0[FIRST_LIVE_PIPELINE], Instant::now());
+        pipeline.queued_bytes.store(byte_count, Ordering::Relaxed);
+        let submit_urgent_segment = async {
+            tokio::time::sleep(Duration::from_millis(urgent_delay_ms)).await;
+            pipeline.is_due.notify_one();
+        };
+        let wait_for_batch = async {
+            pipeline.wait_for_live_batch(start, &options, &TokioClock::new(phase_ms * 1_000_000)).await;
+            start.elapsed().as_millis()
+        };
+        tokio::join!(biased; wait_for_batch, submit_urgent_segment).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_small_batch_without_an_urgent_segment_waits_for_the_shared_tick() {
+        assert_eq!(measure_wait_ms(2, 3000, 100).await, 34);
+        assert_eq!(measure_wait_ms(36 + 10, 3000, 100).await, 26);
+        assert_eq!(measure_wait_ms(30, 3000, 100).await, 12);
+        assert_eq!(measure_wait_ms(2, SMALL_BATCH_BYTES, 100).await, 12);
+        assert_eq!(measure_wait_ms(2, 3000, 5).await, 5);
+        assert_eq!(measure_wait_ms(2, 3000, 20).await, 20);
     }
 }

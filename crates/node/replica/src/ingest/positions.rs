@@ -32,7 +32,8 @@ impl PresentedPosition {
         Some(Self { bytes, position })
     }
 
-    /// Returns a later position if one is due. The robot keeps its own until the state has it, or a gap for it.
+    /// Returns an offer of a later position, if an offer is due. The robot keeps its present position until the control
+    /// state has that position, or has a gap for that position.
     pub fn create_offer(&self, control: &Control) -> Option<NodeMessage> {
         let state = Some(control.get_state()).filter(|state| state.lineage.get_current_era().is_some())?;
         let is_other_history = self.position.as_ref().is_some_and(|position| !state.descends_from(&position.head));

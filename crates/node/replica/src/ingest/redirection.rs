@@ -10,7 +10,7 @@ use cbb_protocol::{Rpc, TrafficClass, collect_replies};
 use serde::{Deserialize, Serialize};
 
 use super::session_table::create_placement;
-use crate::context::Context;
+use crate::local_node::LocalNode;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -27,35 +27,42 @@ impl Rpc for GetPlacement {
     type Response = Option<NodeMessage>;
 }
 
-pub(super) fn start(context: &Arc<Context>) {
-    context.register(|context, caller, GetPlacement(public_key)| async move {
-        let state = context.control.get_state();
+pub(super) fn start(local_node: &Arc<LocalNode>) {
+    local_node.register(local_node, |local_node, caller, GetPlacement(public_key)| async move {
+        let state = local_node.control.get_state();
         // The state of another removed node is as old as the caller's.
-        state.nodes.get(caller).filter(|node| node.status == NodeStatus::Removed && !context.mesh.is_removed())?;
+        state.nodes.get(caller).filter(|node| node.status == NodeStatus::Removed && !local_node.mesh.is_removed())?;
         create_placement(&state, state.robots.get_by_public_key(&public_key)?.id)
     });
 }
 
-impl Context {
-    /// Whether this node is removed, and its outdated placement would keep `robot` connected to it.
-    pub(super) fn is_removed_replica(&self, robot: RobotId) -> bool {
-        self.mesh.is_removed()
-            && self.control.get_state().get_robot_shard(robot).is_some_and(|it| it.replicas.contains(&self.node_id))
-    }
+/// Whether this node is removed, and its outdated placement would keep `robot` connected to it.
+pub(super) fn is_removed_replica(local_node: &LocalNode, robot: RobotId) -> bool {
+    local_node.mesh.is_removed()
+        && local_node
+            .control
+            .get_state()
+            .get_robot_shard(robot)
+            .is_some_and(|shard| shard.replicas.contains(&local_node.id))
+}
 
-    /// Sends the robot with `public_key` the placement that a member knows, if one answers.
-    pub(super) async fn redirect_robot(&self, public_key: PublicKey, mut reader: Reader, mut writer: Writer) {
-        let mut nodes = Vec::from_iter(self.control.get_state().nodes.iter_members().map(|node| node.id));
-        nodes.sort_by_key(|node| !self.control.is_node_live(*node));
-        let call = async |node| self.mesh.call(node, &GetPlacement(public_key), CALL_TIMEOUT).await.ok()?;
-        let Some((_, placement)) = collect_replies(&nodes, 1, HEDGE_DELAY, call, |_| true).await.pop() else { return };
-        writer.queue_frame(&placement, None);
-        let send = async {
-            writer.flush().await?;
-            // Closing with unread segments would reset the connection, which can discard the placement.
-            while reader.read_frame().await.is_ok() {}
-            std::io::Result::Ok(())
-        };
-        let _ = tokio::time::timeout(CLOSE_TIMEOUT, send).await;
-    }
+/// Sends the robot with `public_key` the placement that a member knows, if one answers.
+pub(super) async fn redirect_robot(
+    local_node: &LocalNode,
+    public_key: PublicKey,
+    mut reader: Reader,
+    mut writer: Writer,
+) {
+    let mut nodes = Vec::from_iter(local_node.control.get_state().nodes.iter_members().map(|node| node.id));
+    nodes.sort_by_key(|node| !local_node.control.is_node_live(*node));
+    let call = async |node| local_node.mesh.call(node, &GetPlacement(public_key), CALL_TIMEOUT).await.ok()?;
+    let Some((_, placement)) = collect_replies(&nodes, 1, HEDGE_DELAY, call, |_| true).await.pop() else { return };
+    writer.queue_frame(&placement, None);
+    let send = async {
+        writer.flush().await?;
+        // Closing with unread segments would reset the connection, which can discard the placement.
+        while reader.read_frame().await.is_ok() {}
+        std::io::Result::Ok(())
+    };
+    let _ = tokio::time::timeout(CLOSE_TIMEOUT, send).await;
 }

@@ -15,16 +15,23 @@ use cbb_protocol::robot::{Refusal, describe_unknown_key};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::disputed_chains::find_substitute_stream;
-use super::proposals::{CONTROL_TIMEOUT, Registration};
-use super::verification::{Defect, Origin, Verdict, VerifiedSegment};
-use crate::context::Context;
+use super::disputed_chains::ChainDisputes;
+use super::holes::HoleReporter;
+use super::proposals::{CONTROL_TIMEOUT, Proposals, Registration};
+use super::session_table::RobotSession;
+use super::verification::{Defect, Origin, SegmentVerifier, Verdict, VerifiedSegment};
+use crate::findings::Reporter;
+use crate::ingest::substitute_chains::find_substitute_stream;
+use crate::local_node::LocalNode;
+use crate::quarantine::Quarantine;
+use crate::scheduler::Quotas;
 
 const DEFERRAL_MS: u32 = 1000;
 /// How long the segments of an unregistered chain wait for its genesis entry. After it, the robot's seal
 /// registers the chain.
 const MAX_CHAIN_DEFERRAL: Duration = Duration::from_secs(8);
 const CHAIN_RETRY_MS: u32 = 100;
+const QUOTA_RETRY_MS: u32 = 5000;
 
 /// For each robot, the unregistered chain whose segments were deferred first, and since when.
 #[derive(Default)]
@@ -50,11 +57,45 @@ fn defer(cause: String) -> Refusal {
     Refusal::Deferred { cause, retry_after_ms: DEFERRAL_MS }
 }
 
-impl Context {
-    /// Returns the record if it can be saved without [`Context::resolve_verdict`].
+/// Decides whether a verified segment may be saved, and registers or reports what the segment shows.
+pub(super) struct Registrar {
+    node: Arc<LocalNode>,
+    reporter: Arc<Reporter>,
+    proposals: Arc<Proposals>,
+    verifier: Arc<SegmentVerifier>,
+    holes: Arc<HoleReporter>,
+    quarantine: Arc<Quarantine>,
+    pub disputes: Arc<ChainDisputes>,
+    quotas: Quotas,
+    deferred_chains: DeferredChains,
+}
+
+impl Registrar {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        reporter: &Arc<Reporter>,
+        proposals: &Arc<Proposals>,
+        verifier: &Arc<SegmentVerifier>,
+        holes: &Arc<HoleReporter>,
+        quarantine: &Arc<Quarantine>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            reporter: reporter.clone(),
+            proposals: proposals.clone(),
+            verifier: verifier.clone(),
+            holes: holes.clone(),
+            quarantine: quarantine.clone(),
+            disputes: ChainDisputes::new(node, reporter, proposals, verifier),
+            quotas: Default::default(),
+            deferred_chains: Default::default(),
+        })
+    }
+
+    /// Returns the record if it can be saved without [`Registrar::resolve_verdict`].
     pub(super) fn accept_routine_segment(&self, mut verdict: Verdict) -> Result<StoredRecord, Box<Verdict>> {
         for (site, zone) in verdict.iter_mut().flat_map(|segment| std::mem::take(&mut segment.new_zones)) {
-            self.ingest.proposals.add_registration(Registration::Zone(site, zone));
+            self.proposals.add_registration(Registration::Zone(site, zone));
         }
         match verdict {
             Ok(segment)
@@ -81,14 +122,17 @@ impl Context {
         submitted_by: &str,
     ) -> Result<StoredRecord, Refusal> {
         if let Err(Defect::UnknownKey(key_id)) = verdict {
-            let has_key = || self.get_provisional_state(Some(robot)).robots.get_by_key_id(key_id).is_some();
+            let has_key = || self.proposals.get_provisional_state(Some(robot)).robots.get_by_key_id(key_id).is_some();
             if !has_key()
-                && !matches!(tokio::time::timeout(CONTROL_TIMEOUT, self.control.confirm_version()).await, Ok(Ok(_)))
+                && !matches!(
+                    tokio::time::timeout(CONTROL_TIMEOUT, self.node.control.confirm_version()).await,
+                    Ok(Ok(_))
+                )
             {
                 return Err(defer(format!("key_id={key_id} is not in this node's registry, which no leader confirms")));
             }
             if has_key() {
-                verdict = self.verify_segment(robot, bytes, origin).await;
+                verdict = self.verifier.verify_segment(robot, bytes, origin).await;
             }
         }
         let record = match self.accept_routine_segment(verdict).map_err(|verdict| *verdict) {
@@ -98,7 +142,7 @@ impl Context {
                     self.admit_upload(&segment)?;
                 }
                 if let Some(owner) = segment.other_claimant {
-                    segment = self.substitute_chain(segment, owner, submitted_by).await?;
+                    segment = self.disputes.substitute_chain(segment, owner, submitted_by).await?;
                 }
                 self.register_segment(&segment, submitted_by).await?;
                 segment.record
@@ -112,7 +156,7 @@ impl Context {
                 return Err(defer(describe_unknown_key(key_id)));
             }
         };
-        self.wait_for_registrations(robot).await;
+        self.proposals.wait_for_registrations(robot).await;
         Ok(record)
     }
 
@@ -121,7 +165,7 @@ impl Context {
         let (record, summary) = (&segment.record, segment.record.get_summary());
         if !segment.is_chain_registered
             && summary.range.sequences.first > 0
-            && self.ingest.deferred_chains.should_defer(&self.control.get_state(), summary.stream)
+            && self.deferred_chains.should_defer(&self.node.control.get_state(), summary.stream)
         {
             let cause = format!("chain {} is not registered yet", summary.stream.chain);
             return Err(Refusal::Deferred { cause, retry_after_ms: CHAIN_RETRY_MS });
@@ -132,11 +176,28 @@ impl Context {
         Ok(())
     }
 
+    /// Refuses a payload segment that exceeds the quota of a revoked key. It has no seal, so its connection names the key.
+    pub(super) fn check_payload_quota(&self, session: &RobotSession, record: &StoredRecord) -> Result<(), Refusal> {
+        let is_revoked = || {
+            let state = self.node.control.get_state();
+            let key = state.robots.get(session.robot).and_then(|robot| robot.get_key(session.key_id));
+            key.is_none_or(|key| key.revocation.is_some())
+        };
+        if record.get_summary().stream.class == StreamClass::Payloads
+            && is_revoked()
+            && !self.quotas.charge_suspect(session.robot, record.get_length())
+        {
+            let cause = "the quota for a revoked key is used up".to_owned();
+            return Err(Refusal::Deferred { cause, retry_after_ms: QUOTA_RETRY_MS });
+        }
+        Ok(())
+    }
+
     /// Reports what `segment` shows, and proposes its chain and keys.
     pub(super) async fn register_segment(&self, segment: &VerifiedSegment, submitted_by: &str) -> Result<(), Refusal> {
         let VerifiedSegment { record, new_keys, is_chain_registered, .. } = segment;
         let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
-        let (state, robot) = (self.control.get_state(), stream.robot);
+        let (state, robot) = (self.node.control.get_state(), stream.robot);
         let chains = state.robots.get(robot).map_or(&[][..], |robot| &robot.chains);
         let has_other_chain = chains.iter().any(|chain| chain.id != stream.chain);
         let finding = match stream.class {
@@ -148,7 +209,7 @@ impl Context {
             }
             StreamClass::AfterRevocation => {
                 let detail = "segments of the chain are sealed with a revoked key, and give no coverage";
-                let streams = self.store.get_ranges(&stream);
+                let streams = self.node.store.get_ranges(&stream);
                 let first = streams.first().map_or(sequences.first, |range| range.sequences.first);
                 Some((FindingKind::AfterRevocation, first, Finding::ONCE_PER_CHAIN, detail))
             }
@@ -159,6 +220,9 @@ impl Context {
                 return Err(Refusal::Invalid {
                     cause: format!("the unsealed tail belongs to chain {}, which is not registered", stream.chain),
                 });
+            }
+            StreamClass::Payloads if !is_chain_registered => {
+                return Err(defer(format!("the payloads belong to chain {}, which is not registered", stream.chain)));
             }
             _ => None,
         };
@@ -173,14 +237,14 @@ impl Context {
                 discriminator,
                 submitted_by: submitted_by.to_owned(),
                 evidence: extract_evidence(&record.segment),
-                ..self.create_chain_finding(
+                ..self.reporter.create_chain_finding(
                     kind,
                     stream,
                     Some(SequenceRange::new(sequence, sequence)),
                     detail.to_owned(),
                 )
             };
-            self.require_finding(finding).await?;
+            self.reporter.require_finding(finding).await?;
         }
         let chain = Registration::Chain { robot, chain: stream.chain, has_genesis: sequences.first == 0 };
         let keys =
@@ -193,21 +257,13 @@ impl Context {
             // The segment is readable without a key that only later segments use.
             let is_needed =
                 !matches!(&registration, Registration::Key { public_key, .. } if !has_seal_of(public_key.get_id()));
-            if let Err(error) = self.propose_registration(registration)
+            if let Err(error) = self.proposals.propose_registration(registration)
                 && is_needed
             {
                 return Err(Refusal::Invalid { cause: format!("cannot register the segment's chain or key: {error}") });
             }
         }
         Ok(())
-    }
-
-    /// Reports `finding`, or returns the refusal that makes the sender repeat its segment.
-    pub(super) async fn require_finding(&self, finding: Finding) -> Result<(), Refusal> {
-        match self.report_finding(finding).await {
-            true => Ok(()),
-            false => Err(self.create_unavailable_refusal("the node cannot store a finding on two nodes".to_owned())),
-        }
     }
 
     async fn report_invalid_segment(
@@ -219,8 +275,8 @@ impl Context {
         submitted_by: &str,
     ) -> Result<(), Refusal> {
         let segment = Segment::parse(bytes.clone()).ok();
-        let detail = match self.quarantine_segment(robot, bytes.clone()).await {
-            Some(name) => format!("{cause}; node {} quarantined the segment as {name}", self.node_id),
+        let detail = match self.quarantine.quarantine_segment(robot, bytes.clone()).await {
+            Some(name) => format!("{cause}; node {} quarantined the segment as {name}", self.node.id),
             None => cause.to_owned(),
         };
         let finding = Finding {
@@ -231,16 +287,16 @@ impl Context {
             discriminator: cbb_format::codec::compute_checksum(bytes).into(),
             submitted_by: submitted_by.to_owned(),
             evidence: extract_evidence(bytes),
-            ..self.create_finding(FindingKind::InvalidSegment, detail)
+            ..self.reporter.create_finding(FindingKind::InvalidSegment, detail)
         };
-        self.require_finding(finding).await
+        self.reporter.require_finding(finding).await
     }
 
     /// Whether this node has other entries at the sequence before `segment`, but not its predecessor.
     async fn follows_missing_branch(&self, robot: RobotId, segment: &Segment) -> bool {
         let Some(sequence) = segment.sequences.first.checked_sub(1) else { return false };
         let stream = StreamKey { robot, chain: segment.chain, class: StreamClass::Sealed };
-        let Ok(page) = self.store.read_records(&stream, SequenceRange::new(sequence, sequence), usize::MAX).await
+        let Ok(page) = self.node.store.read_records(&stream, SequenceRange::new(sequence, sequence), usize::MAX).await
         else {
             return false;
         };
@@ -250,7 +306,7 @@ impl Context {
             decoded.get_hashes().get(sequence.checked_sub(stored.sequences.first)? as usize).copied()
         };
         let list_hashes = move || Vec::from_iter(page.records.into_iter().filter_map(find_hash));
-        let hashes = self.platform.run_blocking(WorkClass::Repair, list_hashes).await;
+        let hashes = self.node.platform.run_blocking(WorkClass::Repair, list_hashes).await;
         !hashes.is_empty() && !hashes.contains(&segment.previous_hash)
     }
 
@@ -265,20 +321,20 @@ impl Context {
         let Ok(segment) = Segment::parse(bytes.clone()) else {
             return Ok(());
         };
-        if !self.control.get_state().is_being_restored()
-            && self.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty()
+        if !self.node.control.get_state().is_being_restored()
+            && self.holes.find_missing_sequences(robot, segment.chain, segment.sequences.first).is_empty()
             && !self.follows_missing_branch(robot, &segment).await
         {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(key_id.0),
                 submitted_by: submitted_by.to_owned(),
                 evidence: extract_evidence(bytes),
-                ..self.create_finding(
+                ..self.reporter.create_finding(
                     FindingKind::UnknownKey,
                     format!("a segment is sealed with key_id={key_id}, which is not registered"),
                 )
             };
-            self.require_finding(finding).await?;
+            self.reporter.require_finding(finding).await?;
         }
         Ok(())
     }

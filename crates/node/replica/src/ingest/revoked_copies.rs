@@ -3,8 +3,6 @@
 //! A robot resends what it has no acknowledgement of, and the store recognizes duplicates only within one stream. A marked
 //! copy would have a later receipt, and so outlive its original under retention.
 
-use std::sync::Arc;
-
 use cbb_format::{
     DecodedSegment, FormatError, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
     slice_segment,
@@ -12,7 +10,8 @@ use cbb_format::{
 use cbb_platform::WorkClass;
 
 use crate::WriteError;
-use crate::context::Context;
+use crate::local_node::LocalNode;
+use crate::quorum::QuorumWriter;
 
 /// Returns records with all entries of `record`: those of `sealed_records` that agree with it by hash, and then its part
 /// from the first entry that they lack to the seal after the last. It blocks.
@@ -32,7 +31,7 @@ fn replace_saved_entries(
         _ if sealed.is_tombstone() => false,
         range if range.sequences.last <= last => range.last_hash == get_hash(range.sequences.last),
         range => decode(sealed.segment.clone())
-            .is_ok_and(|(_, it)| it.get_hashes()[(last - range.sequences.first) as usize] == get_hash(last)),
+            .is_ok_and(|(_, decoded)| decoded.get_hashes()[(last - range.sequences.first) as usize] == get_hash(last)),
     });
     let saved = sealed_records.iter().map(|sealed| sealed.get_summary().range.sequences).collect();
     let unsaved = SequenceSet::from_iter([segment.sequences]).subtract(&saved);
@@ -52,27 +51,31 @@ fn replace_saved_entries(
     Ok(sealed_records)
 }
 
-impl Context {
-    /// If `record` has a revoked key and repeats entries that this node can read as sealed, saves those originals on a quorum.
-    /// Returns the record that the caller must still save before it acknowledges `record`.
-    pub(super) async fn save_originals(self: &Arc<Self>, record: StoredRecord) -> Result<StoredRecord, WriteError> {
-        let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
-        let sealed_stream = StreamKey { class: StreamClass::Sealed, ..stream };
-        if stream.class != StreamClass::AfterRevocation
-            || !self
-                .store
-                .get_ranges(&sealed_stream)
-                .iter()
-                .any(|range| range.sequences.intersect(&sequences).is_some())
-        {
-            return Ok(record);
-        }
-        // If the originals are unreadable, `record` may be their last copy.
-        let Ok(page) = self.store.read_records(&sealed_stream, sequences, usize::MAX).await else { return Ok(record) };
-        let (copy, digest_secret) = (record.clone(), self.digest_secret);
-        let replace = move || replace_saved_entries(&copy, page.records, digest_secret);
-        let mut records = self.platform.run_blocking(WorkClass::Repair, replace).await.unwrap_or_default();
-        let last_record = records.pop().unwrap_or(record);
-        self.save_records(records).await.map(|()| last_record)
+/// If `record` has a revoked key and repeats entries that this node can read as sealed, saves those originals on a quorum.
+/// Returns the record that the caller must still save before it acknowledges `record`.
+pub(super) async fn save_originals(
+    local_node: &LocalNode,
+    quorum: &QuorumWriter,
+    record: StoredRecord,
+) -> Result<StoredRecord, WriteError> {
+    let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
+    let sealed_stream = StreamKey { class: StreamClass::Sealed, ..stream };
+    if stream.class != StreamClass::AfterRevocation
+        || !local_node
+            .store
+            .get_ranges(&sealed_stream)
+            .iter()
+            .any(|range| range.sequences.intersect(&sequences).is_some())
+    {
+        return Ok(record);
     }
+    // If the originals are unreadable, `record` may be their last copy.
+    let Ok(page) = local_node.store.read_records(&sealed_stream, sequences, usize::MAX).await else {
+        return Ok(record);
+    };
+    let (copy, digest_secret) = (record.clone(), local_node.digest_secret);
+    let replace = move || replace_saved_entries(&copy, page.records, digest_secret);
+    let mut records = local_node.platform.run_blocking(WorkClass::Repair, replace).await.unwrap_or_default();
+    let last_record = records.pop().unwrap_or(record);
+    quorum.save_records(records).await.map(|()| last_record)
 }

@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cbb_control_state::ControlState;
-use cbb_format::{NodeId, RobotId, TimeInterval};
-use cbb_protocol::robot::{Lane, NodeMessage};
+use cbb_format::{KeyId, NodeId, RobotId, TimeInterval};
+use cbb_protocol::robot::{Lane, NodeMessage, UploadReport};
 use cbb_protocol::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::context::Context;
+use crate::local_node::LocalNode;
 
 /// A further connection of a robot closes its oldest one, which is probably half-open.
 const MAX_SESSIONS_PER_ROBOT: usize = 8;
@@ -32,6 +32,8 @@ pub struct ConnectedRobot {
     /// The backlog that the robot last declared to this node.
     pub backlog_entries: u64,
     pub backlog_bytes: u64,
+    /// The robot's latest report on an open connection, and its arrival.
+    pub report: Option<(UploadReport, Instant)>,
 }
 
 /// A message for a robot. An answer to a segment releases that segment's cost from the connection.
@@ -40,10 +42,14 @@ pub(super) struct Outbound {
     pub released_bytes: usize,
 }
 
-/// One connection, as other tasks see it.
-pub(super) struct Session {
+/// The handle through which other tasks reach one robot's connection.
+pub(super) struct RobotSession {
     pub robot: RobotId,
     pub lane: Lane,
+    /// The key that has authenticated the connection.
+    pub key_id: KeyId,
+    /// Whether the robot speaks a protocol with [`NodeMessage::Capture`] on this connection.
+    pub takes_captures: bool,
     /// Names the connection in findings.
     pub description: String,
     /// Bounded by the connection's limit on unanswered segments and by its write timeout.
@@ -52,19 +58,24 @@ pub(super) struct Session {
     placement: Mutex<Option<NodeMessage>>,
     pub backlog_entries: AtomicU64,
     pub backlog_bytes: AtomicU64,
+    /// The latest report and its arrival.
+    pub report: Mutex<Option<(UploadReport, Instant)>>,
 }
 
-impl Session {
-    pub fn new(robot: RobotId, lane: Lane, description: String) -> Arc<Self> {
+impl RobotSession {
+    pub fn new(robot: RobotId, lane: Lane, key_id: KeyId, takes_captures: bool, description: String) -> Arc<Self> {
         Arc::new(Self {
             robot,
             lane,
+            key_id,
+            takes_captures,
             description,
             outbound: Mutex::default(),
             has_outbound: Notify::new(),
             placement: Mutex::default(),
             backlog_entries: 0.into(),
             backlog_bytes: 0.into(),
+            report: Mutex::default(),
         })
     }
 
@@ -99,7 +110,7 @@ pub(super) fn create_placement(state: &ControlState, robot: RobotId) -> Option<N
 
 #[derive(Default)]
 struct RobotSessions {
-    sessions: Vec<Arc<Session>>,
+    sessions: Vec<Arc<RobotSession>>,
     prioritized_windows: Vec<(TimeInterval, Instant)>,
     backlog_closed_at: Option<Instant>,
 }
@@ -110,7 +121,7 @@ pub(crate) struct SessionTable {
 }
 
 impl SessionTable {
-    pub(super) fn insert(&self, session: Arc<Session>) {
+    pub(super) fn insert(&self, session: Arc<RobotSession>) {
         let mut robots = self.robots.lock();
         let robot = robots.entry(session.robot).or_default();
         robot.prioritized_windows.retain(|(_, requested_at)| requested_at.elapsed() < WINDOW_LIFETIME);
@@ -122,7 +133,7 @@ impl SessionTable {
         }
     }
 
-    pub(super) fn remove(&self, session: &Arc<Session>) {
+    pub(super) fn remove(&self, session: &Arc<RobotSession>) {
         if let Some(robot) = self.robots.lock().get_mut(&session.robot) {
             robot.sessions.retain(|other| !Arc::ptr_eq(other, session));
             if session.lane == Lane::Backlog {
@@ -131,12 +142,22 @@ impl SessionTable {
         }
     }
 
+    pub(super) fn list_sessions(&self, robot: RobotId) -> Vec<Arc<RobotSession>> {
+        self.robots.lock().get(&robot).map(|robot| robot.sessions.clone()).unwrap_or_default()
+    }
+
     /// Whether `robot` has a backlog connection, or had one less than `max_age` ago.
     pub(super) fn has_backlog_session(&self, robot: RobotId, max_age: Duration) -> bool {
         self.robots.lock().get(&robot).is_some_and(|robot| {
             robot.backlog_closed_at.is_some_and(|closed_at| closed_at.elapsed() < max_age)
                 || robot.sessions.iter().any(|session| session.lane == Lane::Backlog)
         })
+    }
+
+    /// Makes each connection send its live credit, if that has become limited or unlimited.
+    pub fn announce_credit(&self) {
+        let robots = self.robots.lock();
+        robots.values().flat_map(|robot| &robot.sessions).for_each(|session| session.has_outbound.notify_one());
     }
 
     pub fn list_connected_robots(&self) -> Vec<ConnectedRobot> {
@@ -149,6 +170,7 @@ impl SessionTable {
                     .map(|session| session.backlog_entries.load(Ordering::Relaxed))
                     .max()?,
                 backlog_bytes: sessions.iter().map(|session| session.backlog_bytes.load(Ordering::Relaxed)).max()?,
+                report: sessions.iter().filter_map(|session| *session.report.lock()).max_by_key(|(_, time)| *time),
             })
         };
         robots.iter().filter_map(summarize).collect()
@@ -178,42 +200,39 @@ impl Rpc for Prioritize {
     type Response = ();
 }
 
-pub(super) fn start(context: &Arc<Context>) {
-    context.register(|context, _, request: Prioritize| async move {
-        request.robots.into_iter().for_each(|robot| context.ingest.sessions.prioritize(robot, request.window));
+pub(super) fn start(local_node: &Arc<LocalNode>, sessions: &Arc<SessionTable>) {
+    local_node.register(sessions, |sessions, _, request: Prioritize| async move {
+        request.robots.into_iter().for_each(|robot| sessions.prioritize(robot, request.window));
     });
-    context.tasks.spawn(announce_placements(context.clone()));
+    local_node.tasks.spawn(announce_placements(local_node.clone(), sessions.clone()));
 }
 
-async fn announce_placements(context: Arc<Context>) {
-    let mut states = context.control.subscribe();
-    let mut announced = context.control.get_state();
+async fn announce_placements(local_node: Arc<LocalNode>, table: Arc<SessionTable>) {
+    let mut states = local_node.control.subscribe();
+    let mut announced = local_node.control.get_state();
     while states.changed().await.is_ok() {
-        let state = context.control.get_state();
+        let state = local_node.control.get_state();
         if state.shards.ptr_eq(&announced.shards) && state.nodes.ptr_eq(&announced.nodes) {
             continue;
         }
-        let sessions: Vec<_> =
-            context.ingest.sessions.robots.lock().values().flat_map(|robot| &robot.sessions).cloned().collect();
+        let sessions: Vec<_> = table.robots.lock().values().flat_map(|robot| &robot.sessions).cloned().collect();
         sessions.iter().for_each(|session| session.update_placement(&state));
         announced = state;
         tokio::time::sleep(PLACEMENT_CHECK_INTERVAL).await;
     }
 }
 
-impl Context {
-    /// Passes the request to every replica of each robot, since the robot may connect to any of them.
-    pub fn prioritize(&self, robots: &[RobotId], window: TimeInterval) {
-        let state = self.control.get_state();
-        let mut robots_by_node = BTreeMap::<NodeId, Vec<RobotId>>::new();
-        for &robot in robots {
-            for node in state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas) {
-                robots_by_node.entry(node).or_default().push(robot);
-            }
+/// Passes the request to every replica of each robot, since the robot may connect to any of them.
+pub(crate) fn prioritize(local_node: &LocalNode, robots: &[RobotId], window: TimeInterval) {
+    let state = local_node.control.get_state();
+    let mut robots_by_node = BTreeMap::<NodeId, Vec<RobotId>>::new();
+    for &robot in robots {
+        for node in state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas) {
+            robots_by_node.entry(node).or_default().push(robot);
         }
-        for (node, robots) in robots_by_node {
-            // The request is already queued. If it is lost, the backlog only arrives later.
-            drop(self.mesh.call(node, &Prioritize { robots, window }, PRIORITIZE_TIMEOUT));
-        }
+    }
+    for (node, robots) in robots_by_node {
+        // The request is already queued. If it is lost, the backlog only arrives later.
+        drop(local_node.mesh.call(node, &Prioritize { robots, window }, PRIORITIZE_TIMEOUT));
     }
 }

@@ -1,60 +1,41 @@
 //! Registers the chains and keys that stored records prove. The registry lacks them after a restore from an
 //! older backup, or if their coordinator stopped before a majority had decided.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::ControlState;
-use cbb_format::{RobotId, SequenceRange, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags};
+use cbb_format::{RobotId, SequenceRange, StoredRecord, StreamClass, StreamKey};
 use cbb_protocol::robot::Refusal;
 use cbb_storage::{StoreError, StreamStatus};
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 
-use super::verification::Origin;
-use crate::context::Context;
+use super::proposals::Proposals;
+use super::registration::Registrar;
+use super::verification::{Origin, SegmentVerifier};
+use crate::local_node::LocalNode;
+use crate::unchecked_robots::{UncheckedRobots, has_key_entry};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The robots whose records are still to be compared with the registry.
-#[derive(Default)]
-pub(crate) struct UncheckedRobots {
-    robots: Mutex<BTreeSet<RobotId>>,
-    has_robot: Notify,
+/// Compares the stored records of unchecked robots with the registry.
+pub(super) struct StoredProofs {
+    node: Arc<LocalNode>,
+    unchecked_robots: Arc<UncheckedRobots>,
+    proposals: Arc<Proposals>,
+    verifier: Arc<SegmentVerifier>,
+    registrar: Arc<Registrar>,
 }
 
-impl UncheckedRobots {
-    pub fn add_robots(&self, robots: impl IntoIterator<Item = RobotId>) {
-        for robot in robots {
-            self.robots.lock().insert(robot);
-            self.has_robot.notify_one();
-        }
-    }
+pub(super) fn start(stored_proofs: &Arc<StoredProofs>) {
+    stored_proofs.unchecked_robots.add_robots(stored_proofs.node.store.list_robots());
+    stored_proofs.node.spawn_transfers(check_robots(stored_proofs.clone()));
 }
 
-fn has_key_entry(summary: &Summary) -> bool {
-    summary.flags.intersects(SummaryFlags::KEY)
-}
-
-/// Returns the robots that have a key entry among `records`.
-pub(crate) fn list_rotating_robots(records: &[StoredRecord]) -> Vec<RobotId> {
-    let summaries = records.iter().map(StoredRecord::get_summary);
-    summaries.filter(|summary| has_key_entry(summary)).map(|summary| summary.stream.robot).collect()
-}
-
-pub(super) fn start(context: &Arc<Context>) {
-    context.ingest.unchecked_robots.add_robots(context.store.list_robots());
-    context.spawn_transfers(check_robots(context.clone()));
-}
-
-async fn check_robots(context: Arc<Context>) {
-    let unchecked = &context.ingest.unchecked_robots;
+async fn check_robots(stored_proofs: Arc<StoredProofs>) {
+    let unchecked = &stored_proofs.unchecked_robots;
     loop {
-        unchecked.has_robot.notified().await;
-        let (robots, mut failed_robots) = (std::mem::take(&mut *unchecked.robots.lock()), Vec::new());
+        let (robots, mut failed_robots) = (unchecked.take_robots().await, Vec::new());
         for robot in robots {
-            if let Err(error) = context.register_stored_proofs(robot).await {
+            if let Err(error) = stored_proofs.register_stored_proofs(robot).await {
                 tracing::debug!(%error, %robot, "cannot compare a robot's records with the registry");
                 failed_robots.push(robot);
             }
@@ -66,21 +47,30 @@ async fn check_robots(context: Arc<Context>) {
     }
 }
 
-impl Context {
-    /// Registers the chain of `stream` if the registry lacks it.
-    pub(crate) fn register_held_chain(&self, state: &ControlState, stream: &StreamStatus) {
-        if state.robots.get_by_chain(&stream.key.chain).is_none() {
-            self.ingest.unchecked_robots.add_robots([stream.key.robot]);
-        }
+impl StoredProofs {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        unchecked_robots: &Arc<UncheckedRobots>,
+        proposals: &Arc<Proposals>,
+        verifier: &Arc<SegmentVerifier>,
+        registrar: &Arc<Registrar>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            unchecked_robots: unchecked_robots.clone(),
+            proposals: proposals.clone(),
+            verifier: verifier.clone(),
+            registrar: registrar.clone(),
+        })
     }
 
     /// Verifies each proof again, so a stored record proves no more than the same upload would.
     async fn register_stored_proofs(self: &Arc<Self>, robot: RobotId) -> Result<(), String> {
-        if self.control.get_state().robots.get(robot).is_none_or(|robot| robot.is_recorder) {
+        if self.node.control.get_state().robots.get(robot).is_none_or(|robot| robot.is_recorder) {
             return Ok(());
         }
         let (mut proofs, mut result) = (Vec::new(), Ok(()));
-        for stream in self.store.list_streams(robot) {
+        for stream in self.node.store.list_streams(robot) {
             match self.read_proofs(&stream).await {
                 Ok(records) => proofs.push(records),
                 Err(error) => result = Err(error.to_string()),
@@ -88,10 +78,11 @@ impl Context {
         }
         proofs.sort_by_key(|records| records.first().map(|record| record.get_summary().received_at));
         for record in proofs.concat() {
-            if let Ok(mut segment) = self.verify_segment(robot, &record.segment, Origin::Store).await {
+            if let Ok(mut segment) = self.verifier.verify_segment(robot, &record.segment, Origin::Store).await {
                 // A later revocation does not change the record's class.
                 segment.record = record;
-                if let Err(refusal) = self.register_segment(&segment, &format!("node {}", self.node_id)).await {
+                if let Err(refusal) = self.registrar.register_segment(&segment, &format!("node {}", self.node.id)).await
+                {
                     tracing::debug!(?refusal, %robot, "cannot register what a stored record proves");
                     if let Refusal::Unavailable { cause, .. } = refusal {
                         result = Err(cause);
@@ -109,7 +100,7 @@ impl Context {
             return Ok(Vec::new());
         }
         let mut records = self.read_new_key_records(key).await?;
-        if self.get_provisional_state(Some(key.robot)).robots.get_by_chain(&key.chain).is_none() {
+        if self.proposals.get_provisional_state(Some(key.robot)).robots.get_by_chain(&key.chain).is_none() {
             let first = stream.ranges.first().map(|range| range.sequences.first);
             let last = stream.ranges.last().map(|range| range.sequences.last);
             // The first record can have expired.
@@ -125,11 +116,11 @@ impl Context {
     async fn read_new_key_records(self: &Arc<Self>, key: &StreamKey) -> Result<Vec<StoredRecord>, StoreError> {
         let (mut records, mut unread) = (Vec::new(), Some(SequenceRange::ALL));
         while let Some(sequences) = unread
-            && let Some(block) = self.store.find_last_block(key, sequences, has_key_entry).await?
+            && let Some(block) = self.node.store.find_last_block(key, sequences, has_key_entry).await?
         {
             for record in self.read_segments(key, block.range.sequences).await?.into_iter().rev() {
                 if has_key_entry(record.get_summary()) {
-                    let verdict = self.verify_segment(key.robot, &record.segment, Origin::Store).await;
+                    let verdict = self.verifier.verify_segment(key.robot, &record.segment, Origin::Store).await;
                     if verdict.is_ok_and(|segment| segment.new_keys.is_empty()) {
                         return Ok(records);
                     }
@@ -142,7 +133,7 @@ impl Context {
     }
 
     async fn read_segments(&self, key: &StreamKey, sequences: SequenceRange) -> Result<Vec<StoredRecord>, StoreError> {
-        let mut records = self.store.read_records(key, sequences, usize::MAX).await?.records;
+        let mut records = self.node.store.read_records(key, sequences, usize::MAX).await?.records;
         records.retain(|record| !record.is_tombstone());
         Ok(records)
     }

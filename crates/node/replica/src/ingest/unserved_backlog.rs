@@ -8,14 +8,17 @@ use std::time::Duration;
 
 use cbb_control_state::MAX_CHAINS_PER_ROBOT;
 use cbb_format::{ChainId, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
+use cbb_platform::WorkClass;
 use cbb_protocol::robot::Holdings;
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::declarations::Declaration;
-use super::session_table::Session;
-use crate::context::Context;
+use super::holes::HoleReporter;
+use super::session_table::{RobotSession, SessionTable};
+use crate::local_node::LocalNode;
+use crate::scheduler::get_flow;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -31,9 +34,16 @@ impl Rpc for CheckBacklogConnection {
     type Response = bool;
 }
 
-pub(super) fn start(context: &Arc<Context>) {
-    context.register(|context, _, CheckBacklogConnection { robot }| async move {
-        context.has_recent_backlog_session(robot)
+/// Finds out whether a robot sends its backlog to any replica.
+pub(super) struct BacklogMonitor {
+    node: Arc<LocalNode>,
+    sessions: Arc<SessionTable>,
+    pub holes: Arc<HoleReporter>,
+}
+
+pub(super) fn start(monitor: &Arc<BacklogMonitor>) {
+    monitor.node.register(monitor, |monitor, _, CheckBacklogConnection { robot }| async move {
+        monitor.has_recent_backlog_session(robot)
     });
 }
 
@@ -55,25 +65,41 @@ struct Stall {
 }
 
 impl HoleChecker {
-    pub fn check_holdings(&mut self, context: &Arc<Context>, session: &Session, holdings: Holdings) {
+    /// Returns whether `holdings` are of the robot's last registered chain. Those of a chain that began among lost replicas
+    /// show nothing of what these replicas have acknowledged of its predecessor.
+    pub fn check_holdings(
+        &mut self,
+        monitor: &Arc<BacklogMonitor>,
+        session: &RobotSession,
+        holdings: Holdings,
+    ) -> bool {
         let backlog_entries = if holdings.backlog_bytes == 0 { 0 } else { holdings.held.get_count() };
         session.backlog_entries.store(backlog_entries, Ordering::Relaxed);
         session.backlog_bytes.store(holdings.backlog_bytes, Ordering::Relaxed);
-        self.undeclared_check_time.get_or_insert_with(|| Instant::now() + context.options.unserved_backlog_timeout);
-        if let Some(holes) = self.find_unserved_backlog(context, session.robot, &holdings) {
+        self.undeclared_check_time
+            .get_or_insert_with(|| Instant::now() + monitor.node.options.unserved_backlog_timeout);
+        if let Some(holes) = self.find_unserved_backlog(monitor, session.robot, &holdings) {
             let held = holdings.held.subtract(holes);
-            context.discount_backlog(session, vec![Holdings { held, ..holdings.clone() }]);
+            monitor.discount_backlog(session, vec![Holdings { held, ..holdings.clone() }]);
         }
-        context.check_declaration(Declaration {
+        let stream = StreamKey { robot: session.robot, chain: holdings.chain, class: StreamClass::Sealed };
+        let stored = monitor.node.list_held_sequences(&stream);
+        let state = monitor.node.control.get_state();
+        let last_chain = state.robots.get(session.robot).and_then(|robot| robot.chains.last());
+        let is_last_chain = last_chain.is_some_and(|chain| chain.id == holdings.chain);
+        monitor.holes.check_declaration(Declaration {
+            is_current: is_last_chain
+                && stored.get_ranges().last().is_none_or(|range| range.last < holdings.sealed_count),
             robot: session.robot,
             submitted_by: session.description.clone(),
             holdings,
         });
+        is_last_chain
     }
 
     fn find_unserved_backlog(
         &mut self,
-        context: &Context,
+        monitor: &BacklogMonitor,
         robot: RobotId,
         holdings: &Holdings,
     ) -> Option<&SequenceSet> {
@@ -82,28 +108,28 @@ impl HoleChecker {
         }
         let stall = self.stalls.entry(holdings.chain).or_default();
         let stored =
-            context.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed });
+            monitor.node.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed });
         let mut holes = holdings.held.subtract(&stored);
         holes.remove(SequenceRange::new(stored.get_ranges().last()?.first, u64::MAX));
-        if holes.is_empty() || context.is_backlog_busy(robot) {
+        if holes.is_empty() || monitor.is_backlog_busy(robot) {
             *stall = None;
             return None;
         }
         stall.take_if(|stall| stall.holes != holes);
-        let robot_version = context.store.get_robot_version(robot);
+        let robot_version = monitor.node.store.get_robot_version(robot);
         let stall = stall.get_or_insert_with(|| Stall { holes, robot_version, since: Instant::now() });
         let is_live = robot_version > stall.robot_version;
-        (is_live && stall.since.elapsed() >= context.options.unserved_backlog_timeout).then_some(&stall.holes)
+        (is_live && stall.since.elapsed() >= monitor.node.options.unserved_backlog_timeout).then_some(&stall.holes)
     }
 
     /// Notes a live segment. A robot declares every chain of which it holds an entry, so the holes of its other
     /// chains are backlog that nobody serves.
-    pub fn check_undeclared_chains(&mut self, context: &Arc<Context>, session: &Session, now: Instant) {
+    pub fn check_undeclared_chains(&mut self, monitor: &Arc<BacklogMonitor>, session: &RobotSession, now: Instant) {
         let Some(check_time) = self.undeclared_check_time.as_mut().filter(|time| **time <= now) else {
             return;
         };
-        *check_time = now + context.options.unserved_backlog_timeout.max(CALL_TIMEOUT);
-        let streams = context.store.list_streams(session.robot).into_iter();
+        *check_time = now + monitor.node.options.unserved_backlog_timeout.max(CALL_TIMEOUT);
+        let streams = monitor.node.store.list_streams(session.robot).into_iter();
         let streams = streams
             .filter(|stream| stream.key.class == StreamClass::Sealed && !self.stalls.contains_key(&stream.key.chain));
         let holdings = streams.map(|stream| Holdings {
@@ -113,31 +139,47 @@ impl HoleChecker {
             acknowledged: SequenceSet::default(),
             backlog_bytes: 0,
         });
-        context.discount_backlog(session, holdings.collect());
+        monitor.discount_backlog(session, holdings.collect());
     }
 }
 
-impl Context {
+impl BacklogMonitor {
+    pub fn new(node: &Arc<LocalNode>, sessions: &Arc<SessionTable>, holes: &Arc<HoleReporter>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), sessions: sessions.clone(), holes: holes.clone() })
+    }
+
+    /// Whether the node may be the reason that the backlog of `robot` does not arrive.
+    fn is_backlog_busy(&self, robot: RobotId) -> bool {
+        let (flow, scheduler) =
+            (get_flow(WorkClass::Backlog, self.node.get_robot_site(robot)), &self.node.platform.scheduler);
+        scheduler.frames.is_busy(flow) || scheduler.uploaders.has_waiter()
+    }
+
     fn has_recent_backlog_session(&self, robot: RobotId) -> bool {
-        self.ingest.sessions.has_backlog_session(robot, self.options.unserved_backlog_timeout)
+        self.sessions.has_backlog_session(robot, self.node.options.unserved_backlog_timeout)
     }
 
     /// Checks `all_holdings` in place of the robot's own, unless it sends backlog to any replica.
-    fn discount_backlog(self: &Arc<Self>, session: &Session, all_holdings: Vec<Holdings>) {
-        let (context, robot, submitted_by) = (self.clone(), session.robot, session.description.clone());
+    fn discount_backlog(self: &Arc<Self>, session: &RobotSession, all_holdings: Vec<Holdings>) {
+        let (monitor, robot, submitted_by) = (self.clone(), session.robot, session.description.clone());
         if all_holdings.is_empty() || self.has_recent_backlog_session(robot) {
             return;
         }
-        self.tasks.spawn(async move {
-            let replicas = context.control.get_state().get_robot_shard(robot).map(|shard| shard.replicas);
+        self.node.tasks.spawn(async move {
+            let replicas = monitor.node.control.get_state().get_robot_shard(robot).map(|shard| shard.replicas);
             for node in replicas.into_iter().flatten() {
-                let reply = context.mesh.call(node, &CheckBacklogConnection { robot }, CALL_TIMEOUT).await;
-                if reply.unwrap_or_else(|_| context.control.is_node_live(node)) {
+                let reply = monitor.node.mesh.call(node, &CheckBacklogConnection { robot }, CALL_TIMEOUT).await;
+                if reply.unwrap_or_else(|_| monitor.node.control.is_node_live(node)) {
                     return;
                 }
             }
             for holdings in all_holdings {
-                context.check_declaration(Declaration { robot, submitted_by: submitted_by.clone(), holdings });
+                monitor.holes.check_declaration(Declaration {
+                    robot,
+                    submitted_by: submitted_by.clone(),
+                    holdings,
+                    is_current: false,
+                });
             }
         });
     }

@@ -8,13 +8,14 @@ use cbb_control_state::{ControlState, Robot};
 use cbb_crypto::{SignedMessage, verify_batch};
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Seal, Segment, SiteId, StoredRecord, StreamClass,
-    StreamKey, Summary, Timestamp, decode_batch,
+    ChainId, DecodedSegment, FormatError, KeyId, Payload, PublicKey, RobotId, Seal, Segment, SiteId, StoredRecord,
+    StreamClass, StreamKey, Summary, SummaryFlags, Timestamp, decode_batch,
 };
 use cbb_platform::WorkClass;
 
-use super::disputed_chains::is_enrolment_chain;
-use crate::context::Context;
+use super::proposals::Proposals;
+use crate::local_node::LocalNode;
+use crate::time::TimeSource;
 
 /// Segments are decoded in groups of about this size, which fit in the L2 cache. A group has two segments
 /// of backlog, whose chains then advance side by side.
@@ -39,6 +40,14 @@ pub(super) enum Origin {
     Store,
     /// A disk that an administrator imports holds it. It can be redacted, or a salvaged tail.
     Import,
+    /// A removed node holds it. It can lack only payloads that the members have expired.
+    HandOff,
+}
+
+impl Origin {
+    fn allows_redaction(self) -> bool {
+        matches!(self, Self::Store | Self::Import)
+    }
 }
 
 impl Candidate {
@@ -92,19 +101,19 @@ struct SealCheck {
 
 /// Returns the verdict on each candidate. `received_at` bounds the time of their arrival.
 pub(super) fn verify_segments(
-    context: &Context,
+    verifier: &SegmentVerifier,
     state: &ControlState,
     candidates: Vec<Candidate>,
     received_at: Timestamp,
 ) -> Vec<Verdict> {
     thread_local!(static BUFFERS: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
-    let mut verifier = Verifier { context, state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
+    let mut batch = BatchVerifier { verifier, state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
     let mut verdicts: Vec<Option<Verdict>> = Vec::with_capacity(candidates.len());
     let mut parsed = Vec::with_capacity(candidates.len());
     for (index, candidate) in candidates.into_iter().enumerate() {
         let origin = candidate.origin;
         let result =
-            verifier.parse_candidate(candidate).map(|(robot, segment)| parsed.push((index, (robot, origin), segment)));
+            batch.parse_candidate(candidate).map(|(robot, segment)| parsed.push((index, (robot, origin), segment)));
         verdicts.push(result.err().map(Err));
     }
     BUFFERS.with_borrow_mut(|buffers| {
@@ -121,10 +130,11 @@ pub(super) fn verify_segments(
                 group.iter().zip(buffers.iter_mut()).zip(results)
             {
                 verdicts[*index] = Some(match result {
-                    Ok(()) if !matches!(origin, Origin::Store | Origin::Import) && decoded.has_redaction() => {
-                        Err(Defect::invalid("the segment has a redacted payload"))
+                    Ok(()) if decoded.has_deferred_payload() => {
+                        batch.build_payload_record(robot, *origin, segment, decoded)
                     }
-                    Ok(()) => verifier.build_record(*index, robot, *origin, segment, decoded),
+                    Ok(()) => check_chain_segment(&batch, *origin, segment, decoded)
+                        .and_then(|()| batch.build_record(*index, robot, *origin, segment, decoded)),
                     Err(error) => Err(classify_error(robot, segment, &error)),
                 });
                 if segment.get_uncompressed_length() > MAX_RETAINED_BUFFER_BYTES / group.len() {
@@ -133,7 +143,7 @@ pub(super) fn verify_segments(
             }
         }
     });
-    let checks = verifier.seal_checks;
+    let checks = batch.seal_checks;
     let messages: Vec<_> = checks
         .iter()
         .map(|check| SignedMessage {
@@ -149,14 +159,45 @@ pub(super) fn verify_segments(
     verdicts.into_iter().map(|verdict| verdict.expect("each candidate was either refused or decoded")).collect()
 }
 
-impl Context {
+/// Verifies segments against the registry.
+pub(super) struct SegmentVerifier {
+    node: Arc<LocalNode>,
+    time: Arc<TimeSource>,
+    proposals: Arc<Proposals>,
+}
+
+impl SegmentVerifier {
+    pub fn new(node: &Arc<LocalNode>, time: &Arc<TimeSource>, proposals: &Arc<Proposals>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), time: time.clone(), proposals: proposals.clone() })
+    }
+
     /// Verifies one segment against the registry and the registrations that it still lacks.
     pub(super) async fn verify_segment(self: &Arc<Self>, robot: RobotId, bytes: &Bytes, origin: Origin) -> Verdict {
-        let (context, candidates) = (self.clone(), vec![Candidate::new(robot, bytes, origin)]);
-        let (state, received_at) = (self.get_provisional_state(Some(robot)), self.get_receipt_time());
-        let verify = move || verify_segments(&context, &state, candidates, received_at).remove(0);
-        self.platform.run_blocking(WorkClass::Repair, verify).await
+        let (verifier, candidates) = (self.clone(), vec![Candidate::new(robot, bytes, origin)]);
+        let (state, received_at) = (self.proposals.get_provisional_state(Some(robot)), self.time.get_receipt_time());
+        let verify = move || verify_segments(&verifier, &state, candidates, received_at).remove(0);
+        self.node.platform.run_blocking(WorkClass::Repair, verify).await
     }
+}
+
+/// Checks that a segment of a chain is as complete as its `origin` requires.
+fn check_chain_segment(
+    batch: &BatchVerifier<'_>,
+    origin: Origin,
+    segment: &Segment,
+    decoded: &DecodedSegment,
+) -> Result<(), Defect> {
+    let is_tail = matches!(origin, Origin::Salvage | Origin::Import) && segment.seals.is_empty();
+    if segment.get_final_seal().is_none() && !is_tail {
+        return Err(Defect::invalid("the last entry of the segment has no seal"));
+    }
+    if !origin.allows_redaction()
+        && decoded.has_redaction()
+        && !(origin == Origin::HandOff && batch.lacks_only_expired_payloads(segment, decoded))
+    {
+        return Err(Defect::invalid("the segment has a redacted payload"));
+    }
+    Ok(())
 }
 
 /// An order violation is found only after the hashes matched the seals, so a valid seal proves it.
@@ -168,23 +209,63 @@ fn classify_error(robot: &Robot, segment: &Segment, error: &FormatError) -> Defe
     Defect::Invalid { cause: error.to_string(), is_signed }
 }
 
-struct Verifier<'a> {
-    context: &'a Context,
+struct BatchVerifier<'a> {
+    verifier: &'a SegmentVerifier,
     state: &'a ControlState,
     received_at: Timestamp,
     seal_checks: Vec<SealCheck>,
 }
 
-impl<'a> Verifier<'a> {
+impl<'a> BatchVerifier<'a> {
     fn parse_candidate(&self, candidate: Candidate) -> Result<(&'a Robot, Segment), Defect> {
         let robot =
             self.state.robots.get(candidate.robot).ok_or_else(|| Defect::invalid("the robot is not enrolled"))?;
-        let segment = candidate.segment.map_err(Defect::invalid)?;
-        let is_tail = matches!(candidate.origin, Origin::Salvage | Origin::Import) && segment.seals.is_empty();
-        if segment.get_final_seal().is_none() && !is_tail {
-            return Err(Defect::invalid("the last entry of the segment has no seal"));
+        Ok((robot, candidate.segment.map_err(Defect::invalid)?))
+    }
+
+    /// Returns whether no read would serve a payload that `segment` lacks.
+    fn lacks_only_expired_payloads(&self, segment: &Segment, decoded: &DecodedSegment) -> bool {
+        let expiry = self.state.expiry_set.get_chain(&segment.chain);
+        decoded
+            .iter_entries()
+            .filter(|entry| matches!(entry.payload, Payload::Redacted { .. }) && !entry.header.flags.deferred)
+            .all(|entry| {
+                expiry.judge_entry(&entry, StreamClass::Sealed, self.received_at) != cbb_expiry::Verdict::Unexpired
+            })
+    }
+
+    /// Checks a payload segment. It needs no seal, because a reader compares each payload with a digest in the chain.
+    fn build_payload_record(
+        &self,
+        robot: &Robot,
+        origin: Origin,
+        segment: &Segment,
+        decoded: &DecodedSegment,
+    ) -> Verdict {
+        if !segment.seals.is_empty() {
+            return Err(Defect::invalid("a segment with a seal has the bytes of a deferred payload"));
         }
-        Ok((robot, segment))
+        // The store keeps the first copy of a range, so a copy that lacks a payload would displace the whole one.
+        if !origin.allows_redaction() && !decoded.has_only_deferred_payloads() {
+            return Err(Defect::invalid("the payload segment lacks a deferred payload, or has another payload"));
+        }
+        let is_chain_registered = robot.has_chain(segment.chain);
+        if !is_chain_registered && self.state.robots.get_by_chain(&segment.chain).is_some() {
+            return Err(Defect::invalid(format!("chain {} belongs to another robot", segment.chain)));
+        }
+        let stream = StreamKey { robot: robot.id, chain: segment.chain, class: StreamClass::Payloads };
+        // The other flags are the chain's to state. `RETAINED` would keep the record from expiring.
+        let summary = Summary {
+            flags: SummaryFlags::DEFERRED,
+            ..Summary::extract(stream, segment, decoded, self.received_at, |_| false)
+        };
+        Ok(VerifiedSegment {
+            record: StoredRecord::new(summary, segment, decoded, None),
+            new_keys: Vec::new(),
+            new_zones: Vec::new(),
+            is_chain_registered,
+            other_claimant: None,
+        })
     }
 
     fn build_record(
@@ -205,7 +286,7 @@ impl<'a> Verifier<'a> {
             !segment.seals.iter().any(is_revoked)
         };
         let can_dispute = |owner: &Robot| {
-            matches!(origin, Origin::Robot | Origin::Salvage)
+            matches!(origin, Origin::Robot | Origin::Salvage | Origin::HandOff)
                 && !owner.is_recorder
                 && !is_enrolment_chain(owner, segment.chain)
                 && has_valid_keys()
@@ -236,10 +317,11 @@ impl<'a> Verifier<'a> {
         }
         let class = self.queue_seal_checks(index, robot, segment, &introduced_keys)?;
         let stream = StreamKey { robot: robot.id, chain: segment.chain, class };
-        let (context, state) = (self.context, self.state);
-        let summary = Summary::extract(stream, segment, decoded, self.received_at, |anchor| {
-            context.is_beacon_valid(state, &anchor.beacon)
+        let (verifier, state) = (self.verifier, self.state);
+        let mut summary = Summary::extract(stream, segment, decoded, self.received_at, |anchor| {
+            verifier.time.is_beacon_valid(state, &anchor.beacon)
         });
+        summary.flags.insert_if(origin == Origin::HandOff && decoded.has_redaction(), SummaryFlags::REDACTED);
         let add_introducer = |(sequence, public_key)| {
             Some((public_key, segment.seals.iter().find(|seal| seal.body.sequence >= sequence)?.key_id))
         };
@@ -255,12 +337,13 @@ impl<'a> Verifier<'a> {
             let mut entries =
                 rows.filter(|&row| row < decoded.get_entry_count() as u64).map(|row| decoded.get_entry(row as usize));
             moved_at.is_none_or(|time| {
-                entries.any(|it| it.event_type != cbb_format::system::BOOT && it.header.hlc >= time.max(0) as u64)
+                entries
+                    .any(|entry| entry.event_type != cbb_format::system::BOOT && entry.header.hlc >= time.max(0) as u64)
             })
         };
         Ok(VerifiedSegment {
             new_zones: decoded.list_zones().filter(is_of_site).filter_map(find_new_zone).collect(),
-            record: StoredRecord::new(summary, segment, decoded, Some(context.digest_secret)),
+            record: StoredRecord::new(summary, segment, decoded, Some(verifier.node.digest_secret)),
             new_keys: introduced_keys.into_iter().filter_map(add_introducer).collect(),
             is_chain_registered,
             other_claimant: owner.map(|owner| owner.id),
@@ -303,4 +386,9 @@ impl<'a> Verifier<'a> {
         }
         Ok(class)
     }
+}
+
+/// Returns whether `owner` was enrolled with `chain`. An enrolment has the genesis entry, so nobody can dispute that chain.
+fn is_enrolment_chain(owner: &Robot, chain: ChainId) -> bool {
+    owner.chains.first().is_some_and(|first| (first.id, first.registered_at) == (chain, owner.enrolled_at))
 }

@@ -8,7 +8,7 @@ use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::Store;
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::local_node::LocalNode;
 
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout of a call to a node that the failure detector reports as down.
@@ -56,39 +56,37 @@ pub async fn find_common_sequences(store: &Store, key: &StreamKey, ranges: &[Cha
     common
 }
 
-pub(super) fn start(context: &Arc<Context>) {
-    context.register(|context, _, CompareStream { robot, stream }| async move {
+pub(super) fn start(local_node: &Arc<LocalNode>) {
+    local_node.register(local_node, |local_node, _, CompareStream { robot, stream }| async move {
         let key = StreamKey { robot, chain: stream.chain, class: stream.class };
         // An earlier import of the catalogue can have passed the extents of a robot that was unknown then.
         if !stream.archived.is_empty()
-            && let Err(error) = context.store.catch_up_with_archive(&[(key, stream.archived)]).await
+            && let Err(error) = local_node.store.catch_up_with_archive(&[(key, stream.archived)]).await
         {
             tracing::info!(%error, %robot, "cannot find the archived records of an imported disk");
         }
-        let common = find_common_sequences(&context.store, &key, &stream.ranges).await;
-        ReplicaRanges { ranges: context.store.get_ranges(&key), common }
+        let common = find_common_sequences(&local_node.store, &key, &stream.ranges).await;
+        ReplicaRanges { ranges: local_node.store.get_ranges(&key), common }
     });
 }
 
-impl Context {
-    /// Returns the answer of each replica of the chain's robot that gives one, but only one answer from each failure
-    /// domain. Entries that are in two of the answers are therefore on a write quorum.
-    pub async fn compare_stream(&self, stream: ForeignStream) -> Vec<ReplicaRanges> {
-        let state = self.control.get_state();
-        let robot = state.robots.get_by_chain(&stream.chain).map(|robot| robot.id);
-        let Some(robot) = robot.or_else(|| state.find_log_chain_robot(&stream.chain)) else { return Vec::new() };
-        let request = &CompareStream { robot, stream };
-        let call = async |node| {
-            let timeout = if self.control.is_node_live(node) { COMPARISON_TIMEOUT } else { SUSPECT_CALL_TIMEOUT };
-            Some((node, self.mesh.call(node, request, timeout).await.ok()?))
-        };
-        let replicas = state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas);
-        let mut answers = Vec::new();
-        for (node, answer) in futures::future::join_all(replicas.map(call)).await.into_iter().flatten() {
-            if answers.iter().all(|(other, _)| state.nodes.is_write_quorum([node, *other])) {
-                answers.push((node, answer));
-            }
+/// Returns the answer of each replica of the chain's robot that gives one, but only one answer from each failure
+/// domain. Entries that are in two of the answers are therefore on a write quorum.
+pub(crate) async fn compare_stream(local_node: &LocalNode, stream: ForeignStream) -> Vec<ReplicaRanges> {
+    let state = local_node.control.get_state();
+    let robot = state.robots.get_by_chain(&stream.chain).map(|robot| robot.id);
+    let Some(robot) = robot.or_else(|| state.find_log_chain_robot(&stream.chain)) else { return Vec::new() };
+    let request = &CompareStream { robot, stream };
+    let call = async |node| {
+        let timeout = if local_node.control.is_node_live(node) { COMPARISON_TIMEOUT } else { SUSPECT_CALL_TIMEOUT };
+        Some((node, local_node.mesh.call(node, request, timeout).await.ok()?))
+    };
+    let replicas = state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas);
+    let mut answers = Vec::new();
+    for (node, answer) in futures::future::join_all(replicas.map(call)).await.into_iter().flatten() {
+        if answers.iter().all(|(other, _)| state.nodes.is_write_quorum([node, *other])) {
+            answers.push((node, answer));
         }
-        answers.into_iter().map(|(_, answer)| answer).collect()
     }
+    answers.into_iter().map(|(_, answer)| answer).collect()
 }

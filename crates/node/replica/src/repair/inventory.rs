@@ -9,7 +9,9 @@ use cbb_format::{ChainRange, NodeId, RobotId, SequenceSet, StreamKey};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::fencing::Fencing;
+use crate::local_node::LocalNode;
+use crate::recovery_state::RecoveryState;
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -59,9 +61,16 @@ impl Rpc for ListInventory {
     type Response = Result<Inventory, String>;
 }
 
-pub(super) fn start(context: &Arc<Context>) {
-    context.register(|context, _, request: ListInventory| async move {
-        let state = context.wait_for_version(request.epoch).await;
+/// Lists this node's inventory, and fetches the inventories of its peers.
+pub(crate) struct Inventories {
+    node: Arc<LocalNode>,
+    fencing: Arc<Fencing>,
+    recovery: Arc<RecoveryState>,
+}
+
+pub(super) fn start(inventories: &Arc<Inventories>) {
+    inventories.node.register(inventories, |inventories, _, request: ListInventory| async move {
+        let state = inventories.node.wait_for_version(request.epoch).await;
         if state.version < request.epoch {
             return Err(format!("the node is at version {}, before epoch {}", state.version, request.epoch));
         }
@@ -74,13 +83,14 @@ pub(super) fn start(context: &Arc<Context>) {
         if let Some(epoch) = shards.values().find(|epoch| **epoch > request.caller_version) {
             return Err(format!("the caller does not know epoch {epoch}"));
         }
-        let is_up_to_date = || !shards.is_empty() && shards.keys().all(|shard| context.is_up_to_date(&state, *shard));
+        let is_up_to_date =
+            || !shards.is_empty() && shards.keys().all(|shard| inventories.recovery.is_up_to_date(&state, *shard));
         let was_up_to_date = is_up_to_date();
-        context.wait_for_accepted_writes().await.map_err(|error| error.to_string())?;
-        let streams = context.list_streams(&request.robots);
+        inventories.fencing.wait_for_accepted_writes().await.map_err(|error| error.to_string())?;
+        let streams = inventories.list_streams(&request.robots);
         Ok(Inventory {
             is_up_to_date: was_up_to_date && is_up_to_date(),
-            disk_since: context.options.disk_since,
+            disk_since: inventories.node.options.disk_since,
             streams,
         })
     });
@@ -91,20 +101,20 @@ pub(super) fn list_robots(state: &ControlState, shard: &Shard) -> Vec<RobotId> {
     state.robots.iter_shard(shard.id).map(|robot| robot.id).collect()
 }
 
-impl Context {
-    pub fn list_held_sequences(&self, stream: &StreamKey) -> SequenceSet {
-        self.store.get_ranges(stream).iter().map(|range| range.sequences).collect()
+impl Inventories {
+    pub fn new(node: &Arc<LocalNode>, fencing: &Arc<Fencing>, recovery: &Arc<RecoveryState>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), fencing: fencing.clone(), recovery: recovery.clone() })
     }
 
     pub(super) fn list_streams(&self, robots: &[RobotId]) -> Vec<StreamInventory> {
         let robots = robots.iter().filter(|robot| !self.fencing.is_removing(**robot));
-        let streams = robots.flat_map(|robot| self.store.list_streams(*robot));
+        let streams = robots.flat_map(|robot| self.node.store.list_stored_streams(*robot));
         let mut streams: Vec<_> = streams
             .map(|stream| StreamInventory {
                 key: stream.key,
                 ranges: stream.ranges,
                 is_forked: stream.is_forked,
-                archived: self.store.get_archived_sequences(&stream.key),
+                archived: self.node.store.get_archived_sequences(&stream.key),
             })
             .collect();
         streams.sort_unstable_by_key(|stream| stream.key);
@@ -122,7 +132,7 @@ impl Context {
             robots.iter().filter_map(|robot| state.get_robot_shard(*robot)).map(|shard| shard.epoch).max().unwrap_or(0);
         let request = ListInventory { caller_version: state.version, epoch, robots: robots.to_vec() };
         let replies =
-            futures::future::join_all(nodes.iter().map(|node| self.mesh.call(*node, &request, INVENTORY_TIMEOUT)))
+            futures::future::join_all(nodes.iter().map(|node| self.node.mesh.call(*node, &request, INVENTORY_TIMEOUT)))
                 .await;
         nodes.iter().zip(replies).filter_map(|(node, reply)| Some((*node, reply.ok()?.ok()?))).collect()
     }

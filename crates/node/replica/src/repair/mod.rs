@@ -11,22 +11,37 @@ mod transfer;
 
 use std::sync::Arc;
 
+use self::hand_off::HandOff;
+use self::recovery::ShardRecovery;
+use self::transfer::RecordFetcher;
+use crate::fencing::Fencing;
+use crate::findings::Reporter;
+use crate::local_node::LocalNode;
+use crate::recovery_state::RecoveryState;
+use crate::unchecked_robots::UncheckedRobots;
+
+pub(crate) use self::anti_entropy::AntiEntropy;
 pub use self::anti_entropy::MissingCopies;
+pub(crate) use self::comparison::compare_stream;
 pub use self::comparison::{ForeignStream, ReplicaRanges, find_common_sequences};
-use crate::context::Context;
+pub(crate) use self::inventory::Inventories;
 
-#[derive(Default)]
-pub(crate) struct Repair {
-    recovery: parking_lot::RwLock<recovery::RecoveryState>,
-    needs_recovery: tokio::sync::Notify,
-    last_inventories: anti_entropy::InventoryCache,
-}
-
-pub(crate) fn start(context: &Arc<Context>) {
-    inventory::start(context);
-    transfer::start(context);
-    recovery::start(context);
-    anti_entropy::start(context);
-    hand_off::start(context);
-    comparison::start(context);
+/// Starts the tasks and the handlers of repair. Returns the components that the rest of the node calls.
+pub(crate) fn start(
+    node: &Arc<LocalNode>,
+    recovery: &Arc<RecoveryState>,
+    fencing: &Arc<Fencing>,
+    reporter: &Arc<Reporter>,
+    unchecked_robots: &Arc<UncheckedRobots>,
+) -> (Arc<Inventories>, Arc<AntiEntropy>) {
+    let inventories = Inventories::new(node, fencing, recovery);
+    let fetcher = RecordFetcher::new(node, fencing);
+    let anti_entropy = AntiEntropy::new(node, recovery, &inventories, &fetcher, reporter, unchecked_robots);
+    inventory::start(&inventories);
+    transfer::start(&fetcher);
+    recovery::start(&ShardRecovery::new(node, recovery, fencing, &inventories, &fetcher, reporter, unchecked_robots));
+    anti_entropy::start(&anti_entropy);
+    hand_off::start(&HandOff::new(node, recovery, fencing, &inventories, &fetcher));
+    comparison::start(node);
+    (inventories, anti_entropy)
 }

@@ -12,7 +12,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::inventory::{Inventory, StreamInventory};
-use crate::context::Context;
+use crate::fencing::Fencing;
+use crate::local_node::LocalNode;
 use crate::quorum::encode_records;
 use crate::stats;
 
@@ -48,10 +49,16 @@ impl Rpc for FetchRecords {
     type Response = Result<VecDeque<Span>, String>;
 }
 
-pub(super) fn start(context: &Arc<Context>) {
-    let handler_context = context.clone();
-    context.mesh.register_with_attachment(move |_, FetchRecords { spans }, _| {
-        read_spans(handler_context.clone(), spans).map(|result| match result {
+/// Fetches records from peers, and serves their fetches.
+pub(super) struct RecordFetcher {
+    node: Arc<LocalNode>,
+    fencing: Arc<Fencing>,
+}
+
+pub(super) fn start(fetcher: &Arc<RecordFetcher>) {
+    let handler_fetcher = fetcher.clone();
+    fetcher.node.mesh.register_with_attachment(move |_, FetchRecords { spans }, _| {
+        read_spans(handler_fetcher.clone(), spans).map(|result| match result {
             Ok((remaining, records)) => (Ok(remaining), encode_records(&records)),
             Err(error) => (Err(error.to_string()), Vec::new()),
         })
@@ -59,14 +66,14 @@ pub(super) fn start(context: &Arc<Context>) {
 }
 
 async fn read_spans(
-    context: Arc<Context>,
+    fetcher: Arc<RecordFetcher>,
     mut spans: VecDeque<Span>,
 ) -> Result<(VecDeque<Span>, Vec<StoredRecord>), StoreError> {
     let (mut records, mut length) = (Vec::new(), 0);
     while length < MAX_FETCH_BYTES
         && let Some((stream, sequences)) = spans.pop_front()
     {
-        let page = context.store.read_records(&stream, sequences, MAX_FETCH_BYTES - length).await?;
+        let page = fetcher.node.store.read_records(&stream, sequences, MAX_FETCH_BYTES - length).await?;
         length += page.records.iter().map(StoredRecord::get_length).sum::<usize>();
         records.extend(page.records);
         if let Some(next_sequence) = page.next_sequence {
@@ -76,28 +83,32 @@ async fn read_spans(
     Ok((spans, records))
 }
 
-impl Context {
+impl RecordFetcher {
+    pub fn new(node: &Arc<LocalNode>, fencing: &Arc<Fencing>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), fencing: fencing.clone() })
+    }
+
     /// Fetches `spans` from `peer`, and returns whether any record was a tombstone.
     async fn fetch_spans(self: &Arc<Self>, peer: NodeId, mut spans: VecDeque<Span>) -> Result<bool, TransferError> {
         let mut has_tombstone = false;
         while !spans.is_empty() {
             // Sites, whose prioritized backlog shares the class, have the flows below 2^32.
             let flow = (WorkClass::Repair, u64::from(peer.0) << 32);
-            let _permit = self.platform.scheduler.transfers.acquire(flow, MAX_FETCH_BYTES).await;
+            let _permit = self.node.platform.scheduler.transfers.acquire(flow, MAX_FETCH_BYTES).await;
             let (remaining, attachment) =
-                self.mesh.call_with_attachment(peer, &FetchRecords { spans }, Vec::new(), FETCH_TIMEOUT).await?;
+                self.node.mesh.call_with_attachment(peer, &FetchRecords { spans }, Vec::new(), FETCH_TIMEOUT).await?;
             spans = remaining.map_err(TransferError::Peer)?;
             let records =
                 StoredRecord::parse_all(&attachment).map_err(|error| TransferError::Peer(error.to_string()))?;
-            stats::add(&self.stats.repaired_bytes, attachment.len() as u64);
+            stats::add(&self.node.stats.repaired_bytes, attachment.len() as u64);
             has_tombstone |= records.iter().any(StoredRecord::is_tombstone);
-            self.insert_copies(records).await?;
+            self.fencing.insert_copies(records).await?;
         }
         Ok(has_tombstone)
     }
 
     fn list_missing_spans(&self, stream: &StreamInventory) -> Vec<Span> {
-        let missing = stream.list_sequences().subtract(&self.list_held_sequences(&stream.key));
+        let missing = stream.list_sequences().subtract(&self.node.list_held_sequences(&stream.key));
         missing.get_ranges().iter().map(|range| (stream.key, *range)).collect()
     }
 
@@ -114,7 +125,7 @@ impl Context {
         }
         let streams = inventory.streams.iter().filter(|stream| !stream.archived.is_empty());
         let archived: Vec<_> = streams.map(|stream| (stream.key, stream.archived.clone())).collect();
-        self.store.catch_up_with_archive(&archived).await?;
+        self.node.store.catch_up_with_archive(&archived).await?;
         let spans: Vec<_> = inventory.streams.iter().flat_map(|stream| self.list_missing_spans(stream)).collect();
         let fetches: Vec<_> = spans
             .chunks(SPANS_PER_FETCH)
@@ -125,7 +136,7 @@ impl Context {
             .try_for_each(|_| async { Ok(()) })
             .await?;
         // The peer may have lost a range to damage since it listed it.
-        let is_incomplete = |(key, range): &&Span| !self.list_held_sequences(key).covers(*range);
+        let is_incomplete = |(key, range): &&Span| !self.node.list_held_sequences(key).covers(*range);
         if let Some((key, range)) = spans.iter().find(is_incomplete) {
             return Err(TransferError::Peer(format!("it no longer holds {range} of chain {}", key.chain)));
         }
@@ -145,13 +156,13 @@ impl Context {
         key: StreamKey,
         range: &ChainRange,
     ) -> Result<(), TransferError> {
-        if self.store.get_ranges(&key).contains(range) {
+        if self.node.store.get_ranges(&key).contains(range) {
             return Ok(());
         }
         let (first, mut sequence, mut hash) = (range.sequences.first, range.sequences.last, range.last_hash);
         let (mut length, mut fetched_sequence, mut has_expiry) = (INITIAL_SEARCH_LENGTH, None, false);
         loop {
-            match self.store.find_entry(&key, sequence, &hash).await? {
+            match self.node.store.find_entry(&key, sequence, &hash).await? {
                 Some((held, _)) if held.sequences.first <= first => return Ok(()),
                 Some((held, is_expired)) => {
                     has_expiry |= is_expired;

@@ -3,15 +3,19 @@
 //! That delay shrinks the other classes in the platform's [`Scheduler`](cbb_platform::Scheduler).
 
 mod controller;
+mod credit;
 mod live;
 mod quotas;
+mod site_budgets;
 
 use cbb_format::SiteId;
 use cbb_platform::{Flow, WorkClass};
 
-pub(crate) use self::controller::start;
-pub(crate) use self::live::{LiveAdmission, LiveConnection};
-pub(crate) use self::quotas::{Quotas, get_site_rate};
+pub(crate) use self::controller::{AdmissionListener, start_controller};
+pub(crate) use self::credit::AccountId;
+pub(crate) use self::live::LiveAdmission;
+pub(crate) use self::quotas::Quotas;
+pub(crate) use self::site_budgets::{SiteBudgets, SiteQueue};
 
 /// The least that a segment counts towards a budget, which bounds the number of segments too.
 const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;

@@ -76,8 +76,8 @@ pub const IS_IN_TWO_DOMAINS: &str = "without a disk fault, an acknowledged recor
 
 impl Protocol {
     /// `is_write_quorum`.
-    fn is_write_quorum(&self, holders: NodeSet) -> bool {
-        holders.iter().any(|left| holders.iter().any(|right| self.domains[left] != self.domains[right]))
+    fn is_write_quorum(&self, replica_nodes: NodeSet) -> bool {
+        replica_nodes.iter().any(|left| replica_nodes.iter().any(|right| self.domains[left] != self.domains[right]))
     }
 
     fn has(&self, defect: Defect) -> bool {
@@ -182,9 +182,10 @@ impl Protocol {
             return None;
         };
         let is_counted = |node: &usize| matches!(targets[*node], Target::Confirmed | Target::ConfirmedBeforeRestart);
-        let holders = NodeSet::from_iter((0..CLUSTER_SIZE).filter(is_counted));
+        let replica_nodes = NodeSet::from_iter((0..CLUSTER_SIZE).filter(is_counted));
         require(
-            self.is_write_quorum(holders) || self.has(Defect::AcknowledgeInOneDomain) && holders.has_quorum(|_| true),
+            self.is_write_quorum(replica_nodes)
+                || self.has(Defect::AcknowledgeInOneDomain) && replica_nodes.has_quorum(|_| true),
         )?;
         state.write = Write::Acknowledged { epoch: version };
         Some(())
@@ -528,11 +529,11 @@ impl Model for Protocol {
                 && state.write == Write::Acknowledged { epoch: state.get_latest_shard().epoch }
         }));
         properties.push(Property::<Self>::sometimes("the record ends on exactly the last replicas", |model, state| {
-            let holders = state.list_holders();
+            let replica_nodes = state.list_holders();
             state.write == Write::Acknowledged { epoch: 0 }
                 && state.has_disk_fault == (model.max_restart_count > 0)
-                && model.replica_sets.last() == Some(&holders)
-                && holders.iter().all(|node| state.nodes[node].is_up_to_date)
+                && model.replica_sets.last() == Some(&replica_nodes)
+                && replica_nodes.iter().all(|node| state.nodes[node].is_up_to_date)
         }));
         properties
     }

@@ -40,7 +40,7 @@ pub struct State {
     /// `PendingImport::lost_nodes`. The import is pending while these are a quorum.
     awaited: NodeSet,
     /// The nodes that have the record. A write is acknowledged at once.
-    holders: NodeSet,
+    replica_nodes: NodeSet,
     is_acknowledged_after_removal: bool,
 }
 
@@ -67,8 +67,8 @@ impl State {
 
     /// Whether a query has, in each replica set, a quorum without the acknowledged record.
     fn is_denied(&self) -> bool {
-        let denies = |node| !self.cut_off.contains(node) && !self.holders.contains(node);
-        self.holders != NodeSet::default() && self.iter_sets().all(|set| set.has_quorum(denies))
+        let denies = |node| !self.cut_off.contains(node) && !self.replica_nodes.contains(node);
+        self.replica_nodes != NodeSet::default() && self.iter_sets().all(|set| set.has_quorum(denies))
     }
 }
 
@@ -95,8 +95,8 @@ impl Removal {
             || previous.iter().all(|node| sources.contains(node) || excused.contains(node));
         is_covered.then_some(())?;
         state.fenced = state.fenced.iter().chain(sources.iter()).collect();
-        if sources.iter().any(|source| state.holders.contains(source)) {
-            state.holders = state.holders.with(node);
+        if sources.iter().any(|source| state.replica_nodes.contains(source)) {
+            state.replica_nodes = state.replica_nodes.with(node);
         }
         state.copied_by = state.copied_by.with(node);
         state.previous = state.previous.filter(|_| !state.copied_by.has_quorum(|_| true));
@@ -105,10 +105,10 @@ impl Removal {
 
     /// `cbb node import` or a hand-off, up to `ImportCommand::ResolveDisk`.
     fn import_disk(&self, state: &mut State, node: usize) -> Option<()> {
-        if state.holders.contains(node) && self.0 != Some(RemovalDefect::ResolveBeforeSave) {
+        if state.replica_nodes.contains(node) && self.0 != Some(RemovalDefect::ResolveBeforeSave) {
             let targets = NodeSet::from_iter(state.replicas.iter().filter(|node| !state.cut_off.contains(*node)));
             targets.has_quorum(|_| true).then_some(())?;
-            state.holders = state.holders.iter().chain(targets.iter()).collect();
+            state.replica_nodes = state.replica_nodes.iter().chain(targets.iter()).collect();
         }
         state.stopped = state.stopped.with(node);
         state.awaited = match self.0 {
@@ -145,9 +145,9 @@ impl Model for Removal {
             Action::Write { nodes: nodes @ [first, second] } => {
                 let accepts = |node| !state.fenced.contains(node) && !state.stopped.contains(node);
                 let are_connected = state.cut_off.contains(first) == state.cut_off.contains(second);
-                (state.holders == NodeSet::default() && are_connected && nodes.into_iter().all(accepts))
+                (state.replica_nodes == NodeSet::default() && are_connected && nodes.into_iter().all(accepts))
                     .then_some(())?;
-                next.holders = nodes.into_iter().collect();
+                next.replica_nodes = nodes.into_iter().collect();
                 next.is_acknowledged_after_removal = nodes.into_iter().any(|node| state.removed.contains(node));
             }
             Action::Declare { node } => next.declared = state.declared.with(node),
@@ -172,7 +172,9 @@ impl Model for Removal {
             // These fail if a mistake in the model blocks the protocol, which would make it trivially safe.
             Property::<Self>::sometimes("only nodes outside the cluster have the record", |_, state| state.is_denied()),
             Property::<Self>::sometimes("an import saves what a removed node has acknowledged", |_, state| {
-                state.is_acknowledged_after_removal && state.holders.contains(SPARE_NODE) && !state.is_import_pending()
+                state.is_acknowledged_after_removal
+                    && state.replica_nodes.contains(SPARE_NODE)
+                    && !state.is_import_pending()
             }),
         ]
     }

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::copies::{CALL_TIMEOUT, Copies, is_head_committed};
+use super::copies::Copies;
 use super::repair::replicate_head;
+use crate::audit::single_copies::{CALL_TIMEOUT, is_head_committed};
 
 const ATTESTATION_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);

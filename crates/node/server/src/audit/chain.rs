@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Who did what.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Act {
+pub struct AuditedAction {
     /// The caller's name.
     pub user: String,
     /// The caller's role.
@@ -30,7 +30,7 @@ pub(super) struct Entry {
     pub(super) node: NodeId,
     key: KeyId,
     pub(super) time: i64,
-    pub(super) act: Act,
+    pub(super) act: AuditedAction,
 }
 
 fn hash_entry(json: &[u8]) -> Hash {
@@ -56,7 +56,7 @@ fn advance_head(head: &mut AuditHead, entry: &Entry, hash: Hash, line_length: us
 }
 
 /// Appends an entry to `bytes`, the chain that ends at `head`.
-pub(super) fn append_entry(bytes: &mut Vec<u8>, head: &mut AuditHead, key: &SigningKey, time: i64, act: Act) {
+pub(super) fn append_entry(bytes: &mut Vec<u8>, head: &mut AuditHead, key: &SigningKey, time: i64, act: AuditedAction) {
     let entry = Entry {
         sequence: head.entry_count,
         previous_hash: head.last_hash,

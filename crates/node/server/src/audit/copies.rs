@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_archive::EncryptedObjects;
@@ -20,10 +19,10 @@ use tokio::sync::{Semaphore, watch};
 
 use super::chain::VerifiedChain;
 use super::single_copies::SingleCopyFile;
+use crate::audit::single_copies::{CALL_TIMEOUT, is_head_committed};
 
 /// The number of nodes that keep each chain.
 pub(super) const COPY_COUNT: usize = 3;
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the disk threads that appends occupy if the disk hangs.
 const MAX_CONCURRENT_APPENDS: usize = 8;
 const FILE_EXTENSION: &str = ".log";
@@ -80,10 +79,6 @@ pub(crate) fn parse_chain_file_name(name: &str) -> Option<Hash> {
 
 pub(super) fn get_node_name(state: &ControlState, node: NodeId) -> String {
     state.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
-}
-
-pub(super) fn is_head_committed(state: &ControlState, head: &AuditHead) -> bool {
-    state.access.audit_heads.get(&head.chain).is_some_and(|committed| committed.entry_count >= head.entry_count)
 }
 
 /// Appends the part of `bytes` that the file lacks, unless that leaves a hole, and returns the length.
@@ -199,7 +194,7 @@ impl Copies {
         };
         let length = self.run_on_disk(append).await?;
         if length >= head.byte_count {
-            self.note_durable_head(head);
+            self.record_durable_head(head);
         }
         Ok(length)
     }
@@ -236,7 +231,7 @@ impl Copies {
 
     /// Keeps the `bytes` of a chain up to `head` in memory, because the local disk has not stored them.
     pub(super) fn keep_unstored_chain(&self, head: AuditHead, bytes: Bytes) {
-        self.note_durable_head(head.clone());
+        self.record_durable_head(head.clone());
         self.unstored_chains.lock().insert(head.chain, (head, bytes));
     }
 
@@ -256,7 +251,7 @@ impl Copies {
         names.unwrap_or_default().iter().filter_map(|name| parse_chain_file_name(name)).collect()
     }
 
-    pub(super) fn note_durable_head(&self, head: AuditHead) {
+    pub(super) fn record_durable_head(&self, head: AuditHead) {
         let mut heads = self.uncommitted_heads.lock();
         if heads.get(&head.chain).map_or(0, |known| known.entry_count) < head.entry_count {
             heads.insert(head.chain, head);

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::chain::{Act, Entry};
-use super::copies::{CALL_TIMEOUT, Copies, get_node_name, is_head_committed};
+use super::chain::{AuditedAction, Entry};
+use super::copies::{Copies, get_node_name};
 use super::single_copies::SingleCopySpan;
-use super::writer::{AuditError, QueuedAct, queue_act};
+use super::writer::{AuditError, QueuedAction, queue_action};
+use crate::audit::single_copies::{CALL_TIMEOUT, is_head_committed};
 
 /// The action of the two entries that bound a gap. A listing shows them as a problem.
 pub(super) const GAP_ACTION: &str = "audit.gap";
@@ -39,7 +40,7 @@ pub(super) struct Gap {
 }
 
 /// Records a gap for each of `spans`, the single copies of earlier processes, that no node has any more.
-pub(super) async fn record_lost_spans(copies: &Copies, queue: &mpsc::Sender<QueuedAct>, spans: Vec<SingleCopySpan>) {
+pub(super) async fn record_lost_spans(copies: &Copies, queue: &mpsc::Sender<QueuedAction>, spans: Vec<SingleCopySpan>) {
     for SingleCopySpan { from, head } in spans {
         if is_head_lost(copies, &head).await {
             let gap = Gap { from, to: head.max_time, departed_node: None, extension_ns: 0 };
@@ -66,9 +67,9 @@ async fn is_head_lost(copies: &Copies, head: &AuditHead) -> bool {
     }
 }
 
-async fn record_gap(copies: &Copies, queue: &mpsc::Sender<QueuedAct>, gap: Gap) -> Result<(), AuditError> {
+async fn record_gap(copies: &Copies, queue: &mpsc::Sender<QueuedAction>, gap: Gap) -> Result<(), AuditError> {
     let name = get_node_name(&copies.control.get_state(), copies.control.get_node_id());
-    let act = Act {
+    let act = AuditedAction {
         user: format!("node:{name}"),
         role: cbb_control_state::Role::Administrator.as_str().to_owned(),
         action: GAP_ACTION.to_owned(),
@@ -76,7 +77,7 @@ async fn record_gap(copies: &Copies, queue: &mpsc::Sender<QueuedAct>, gap: Gap) 
         details: serde_json::to_value(gap).expect("a gap has only integers"),
     };
     // An entry at each end makes the chain's head span the gap.
-    join_all([gap.from, gap.to].map(|time| queue_act(queue, act.clone(), Some(time)))).await.into_iter().collect()
+    join_all([gap.from, gap.to].map(|time| queue_action(queue, act.clone(), Some(time)))).await.into_iter().collect()
 }
 
 /// Returns the gap that `entry` records, and its writer.

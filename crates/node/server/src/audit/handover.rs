@@ -11,7 +11,8 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::copies::{AppendToChain, CALL_TIMEOUT, Copies, list_holders};
+use super::copies::{AppendToChain, Copies, list_holders};
+use crate::audit::single_copies::CALL_TIMEOUT;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -35,25 +36,25 @@ impl Handover {
             return Vec::new();
         }
         let chains = state.access.audit_heads.values().map(|head| (head.clone(), list_holders(&state, head)));
-        chains.filter(|(head, holders)| released_chains.get(&head.chain) != Some(holders)).collect()
+        chains.filter(|(head, replica_nodes)| released_chains.get(&head.chain) != Some(replica_nodes)).collect()
     }
 
     pub(super) async fn check_periodically(self: Arc<Self>) {
         loop {
-            for (head, holders) in self.list_pending_chains() {
-                if self.can_release_chain(&head, &holders).await {
-                    self.released_chains.lock().insert(head.chain, holders);
+            for (head, replica_nodes) in self.list_pending_chains() {
+                if self.can_release_chain(&head, &replica_nodes).await {
+                    self.released_chains.lock().insert(head.chain, replica_nodes);
                 }
             }
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    /// Returns whether two other `holders` have the chain up to `head`, or this node lacks it too.
-    async fn can_release_chain(&self, head: &AuditHead, holders: &[NodeId]) -> bool {
+    /// Returns whether two other `replica_nodes` have the chain up to `head`, or this node lacks it too.
+    async fn can_release_chain(&self, head: &AuditHead, replica_nodes: &[NodeId]) -> bool {
         let Copies { control, mesh, .. } = &*self.copies;
         let request = &AppendToChain { head: head.clone(), offset: 0, bytes: Bytes::new() };
-        let peers = holders.iter().filter(|node| **node != control.get_node_id() && control.is_node_live(**node));
+        let peers = replica_nodes.iter().filter(|node| **node != control.get_node_id() && control.is_node_live(**node));
         let lengths = join_all(Vec::from_iter(peers.map(|node| mesh.call(*node, request, CALL_TIMEOUT)))).await;
         lengths.into_iter().flatten().flatten().filter(|length| *length >= head.byte_count).count() >= 2
             || (timeout(CALL_TIMEOUT, self.copies.get_local_length(head.chain)).await)
@@ -63,6 +64,8 @@ impl Handover {
 
 /// Returns how many chains `node` keeps of which no holder is among `available_peers`.
 pub(crate) fn count_sole_copies(state: &ControlState, node: NodeId, available_peers: &BTreeSet<NodeId>) -> usize {
-    let holders = state.access.audit_heads.values().map(|head| list_holders(state, head));
-    holders.filter(|it| it.contains(&node) && !it.iter().any(|holder| available_peers.contains(holder))).count()
+    let replica_nodes = state.access.audit_heads.values().map(|head| list_holders(state, head));
+    replica_nodes
+        .filter(|nodes| nodes.contains(&node) && !nodes.iter().any(|holder| available_peers.contains(holder)))
+        .count()
 }

@@ -5,8 +5,9 @@ use cbb_control_state::{AccessCommand, Command};
 use cbb_format::Hash;
 use cbb_platform::WorkClass;
 
-use super::copies::{Copies, is_head_committed};
+use super::copies::Copies;
 use super::repair::replicate_head;
+use crate::audit::single_copies::is_head_committed;
 
 impl Copies {
     /// Saves the authentic part of `bytes` on two holders, and commits its head. Returns what it omits, if anything.

@@ -15,10 +15,11 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::attestation::{Attester, GetStatement, Statement};
-use super::chain::{Act, Entry};
-use super::copies::{CALL_TIMEOUT, Copies, get_node_name};
+use super::chain::{AuditedAction, Entry};
+use super::copies::{Copies, get_node_name};
 use super::gaps::{GAP_ACTION, describe_gaps, parse_gap, read_departure_gaps};
 use super::unverified::{Presence, list_unverified_periods};
+use crate::audit::single_copies::CALL_TIMEOUT;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -43,7 +44,7 @@ pub struct AuditQuery {
 }
 
 impl AuditQuery {
-    fn is_match(&self, time: i64, act: &Act) -> bool {
+    fn is_match(&self, time: i64, act: &AuditedAction) -> bool {
         let has_prefix = |prefix: &String| {
             act.action.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
         };
@@ -55,7 +56,7 @@ impl AuditQuery {
 }
 
 fn describe_entry(state: &ControlState, chain: Hash, entry: Entry, hash: Hash) -> AuditEntryInfo {
-    let Act { user, role, action, site, details } = entry.act;
+    let AuditedAction { user, role, action, site, details } = entry.act;
     AuditEntryInfo {
         time: format_time(entry.time),
         node: get_node_name(state, entry.node),

@@ -33,7 +33,7 @@ use tokio::sync::mpsc;
 
 pub(crate) use archived::ArchivedLengths;
 use attestation::Attester;
-pub use chain::Act;
+pub use chain::AuditedAction;
 use copies::Copies;
 pub(crate) use copies::{parse_chain_file_name, rank_holders};
 use handover::Handover;
@@ -41,7 +41,7 @@ pub(crate) use handover::count_sole_copies;
 pub use listing::AuditQuery;
 pub(crate) use single_copies::SingleCopyFile;
 pub use writer::AuditError;
-use writer::{MAX_QUEUED_ACTS, QueuedAct, queue_act};
+use writer::{MAX_QUEUED_ACTS, QueuedAction, queue_action};
 
 /// The directory of the chains, in the data directory.
 pub(crate) const AUDIT_DIRECTORY_NAME: &str = "audit";
@@ -62,7 +62,7 @@ pub(crate) struct AuditOptions {
 
 /// A node's part of the audit log.
 pub struct AuditLog {
-    queue: mpsc::Sender<QueuedAct>,
+    queue: mpsc::Sender<QueuedAction>,
     copies: Arc<Copies>,
     attester: Arc<Attester>,
     handover: Arc<Handover>,
@@ -92,7 +92,7 @@ impl AuditLog {
         let copies = Copies::start(platform, mesh, control, directory, single_copy_file, archive);
         let attester = Attester::start(copies.clone(), started_at, requires_two_copies, is_clock_confirmed);
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
-        tasks.spawn(writer::write_acts(copies.clone(), attester.clone(), key, receiver));
+        tasks.spawn(writer::write_actions(copies.clone(), attester.clone(), key, receiver));
         let (task_copies, task_queue) = (copies.clone(), queue.clone());
         tasks.spawn(async move {
             gaps::record_lost_spans(&task_copies, &task_queue, earlier_spans).await;
@@ -107,14 +107,14 @@ impl AuditLog {
     }
 
     /// Returns once `act` is durable on two nodes or, if no second one answers and the options allow it, on one.
-    pub async fn record_act(&self, mut act: Act) -> Result<(), AuditError> {
+    pub async fn record_action(&self, mut act: AuditedAction) -> Result<(), AuditError> {
         let details = act.details.to_string();
         if details.len() > MAX_DETAILS_BYTES {
             let start = &details[..details.floor_char_boundary(MAX_DETAILS_BYTES / 2)];
             act.details =
                 serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
         }
-        queue_act(&self.queue, act, None).await
+        queue_action(&self.queue, act, None).await
     }
 
     /// Saves the copy `bytes` of `chain`, which is from an imported disk. Returns what it omits, if anything.

@@ -12,7 +12,8 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
-use super::copies::{AppendToChain, CALL_TIMEOUT, Copies, CopyState, list_holders};
+use super::copies::{AppendToChain, Copies, CopyState, list_holders};
+use crate::audit::single_copies::CALL_TIMEOUT;
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
@@ -34,13 +35,13 @@ async fn load_heads(copies: &Copies, chains: impl IntoIterator<Item = Hash>) -> 
             let bytes = copies.read_local_copy(chain).await;
             let head = copies.verify_copy(chain, bytes, WorkClass::Reserved).await.head;
             unverified_chains.extend((head.byte_count < local_length).then_some(chain));
-            copies.note_durable_head(head);
+            copies.record_durable_head(head);
         }
     }
     unverified_chains
 }
 
-/// Proposes the heads of this node's copies, also those of a writer that has died.
+/// Proposes the head of each audit chain that this node has a copy of, including the chains of writers that have died.
 pub(super) async fn commit_heads(copies: Arc<Copies>) {
     let count_keys = || copies.control.get_state().nodes.iter().flat_map(|node| node.iter_keys()).count();
     let mut key_count = count_keys();
@@ -83,9 +84,9 @@ pub(super) async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
         }
         (length >= head.byte_count).then_some(())
     };
-    let holders = list_holders(&copies.control.get_state(), head);
-    let mut missing_count = holders.len().min(2);
-    let mut calls: FuturesUnordered<_> = holders.into_iter().map(sync_copy).collect();
+    let replica_nodes = list_holders(&copies.control.get_state(), head);
+    let mut missing_count = replica_nodes.len().min(2);
+    let mut calls: FuturesUnordered<_> = replica_nodes.into_iter().map(sync_copy).collect();
     while missing_count > 0
         && let Some(result) = calls.next().await
     {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_control_state::{AuditHead, ControlState};
 use cbb_format::{FleetId, Hash};
@@ -12,7 +13,7 @@ use cbb_platform::{Platform, WorkClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::copies::{CALL_TIMEOUT, is_head_committed};
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The entries of one chain from the time `from` up to `head`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,4 +92,8 @@ impl SingleCopyFile {
             tracing::warn!(%error, path = %self.path.display(), "cannot note which audit entries have one copy");
         }
     }
+}
+
+pub(super) fn is_head_committed(state: &ControlState, head: &AuditHead) -> bool {
+    state.access.audit_heads.get(&head.chain).is_some_and(|committed| committed.entry_count >= head.entry_count)
 }

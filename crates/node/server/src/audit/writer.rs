@@ -14,9 +14,10 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::attestation::Attester;
-use super::chain::{Act, append_entry, build_empty_head};
-use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
+use super::chain::{AuditedAction, append_entry, build_empty_head};
+use super::copies::{AppendToChain, COPY_COUNT, Copies, rank_holders};
 use super::single_copies::SingleCopySpan;
+use crate::audit::single_copies::CALL_TIMEOUT;
 
 /// Acts that may wait for the disk; further ones are refused.
 pub(super) const MAX_QUEUED_ACTS: usize = 1024;
@@ -42,16 +43,20 @@ pub enum AuditError {
     NoSecondCopy,
 }
 
-pub(super) struct QueuedAct {
-    act: Act,
+pub(super) struct QueuedAction {
+    act: AuditedAction,
     /// The time of the entry, unless it is the present.
     time: Option<i64>,
     reply: oneshot::Sender<Result<(), AuditError>>,
 }
 
-pub(super) async fn queue_act(queue: &mpsc::Sender<QueuedAct>, act: Act, time: Option<i64>) -> Result<(), AuditError> {
+pub(super) async fn queue_action(
+    queue: &mpsc::Sender<QueuedAction>,
+    act: AuditedAction,
+    time: Option<i64>,
+) -> Result<(), AuditError> {
     let (reply, result) = oneshot::channel();
-    queue.try_send(QueuedAct { act, time, reply }).map_err(|_| AuditError::Overloaded)?;
+    queue.try_send(QueuedAction { act, time, reply }).map_err(|_| AuditError::Overloaded)?;
     result.await.map_err(|_| AuditError::Overloaded)?
 }
 
@@ -128,17 +133,17 @@ impl OpenChain {
         allows_single_copy: bool,
     ) -> Result<AuditHead, AuditError> {
         let (head, control) = (self.contents.lock().head.clone(), &copies.control);
-        let mut holders = rank_holders(&control.get_state(), head.chain, head.node);
-        holders.retain(|node| *node != head.node);
-        holders.sort_by_cached_key(|node| !control.is_node_live(*node));
-        let has_live_peer = holders.first().is_some_and(|node| control.is_node_live(*node));
+        let mut replica_nodes = rank_holders(&control.get_state(), head.chain, head.node);
+        replica_nodes.retain(|node| *node != head.node);
+        replica_nodes.sort_by_cached_key(|node| !control.is_node_live(*node));
+        let has_live_peer = replica_nodes.first().is_some_and(|node| control.is_node_live(*node));
         let start_write = |node| {
             let write =
                 tokio::spawn(timeout(WRITE_TIMEOUT, self.clone().extend_copy(copies.clone(), node, head.byte_count)));
             async { write.await.ok().and_then(Result::ok).ok_or_else(|| format!("no sync within {WRITE_TIMEOUT:?}"))? }
         };
         let mut writes: FuturesUnordered<_> =
-            [head.node].into_iter().chain(holders).take(COPY_COUNT).map(start_write).collect();
+            [head.node].into_iter().chain(replica_nodes).take(COPY_COUNT).map(start_write).collect();
         while let Some(Err(cause)) = writes.next().await {
             if writes.is_empty() {
                 return Err(AuditError::Storage(cause));
@@ -158,11 +163,11 @@ impl OpenChain {
     }
 }
 
-pub(super) async fn write_acts(
+pub(super) async fn write_actions(
     copies: Arc<Copies>,
     attester: Arc<Attester>,
     key: SigningKey,
-    mut queue: mpsc::Receiver<QueuedAct>,
+    mut queue: mpsc::Receiver<QueuedAction>,
 ) {
     let mut chain = OpenChain::new(&copies);
     let mut batch = Vec::new();
@@ -172,7 +177,7 @@ pub(super) async fn write_acts(
         }
         let (now, mut replies) = (attester.start_batch(), Vec::new());
         let from = batch.iter().filter_map(|act| act.time).fold(now, i64::min);
-        for QueuedAct { act, time, reply } in batch.drain(..) {
+        for QueuedAction { act, time, reply } in batch.drain(..) {
             let ChainContents { head, bytes } = &mut *chain.contents.lock();
             append_entry(bytes, head, &key, time.unwrap_or(now), act);
             replies.push(reply);

@@ -2,14 +2,16 @@
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_api::external::parse_secure_url;
+use cbb_api::external::{build_store_client, parse_secure_url};
 use cbb_archive::{ArchiveError, ArchiveOptions, Backend, S3Options, ServerSideEncryption};
 use cbb_format::FleetId;
 use serde::Deserialize;
 
 use super::NodeConfigError;
+use super::s3_credentials::CredentialFile;
 
 const MAX_OBJECT_MIB: u32 = 1024;
 const MAX_COMPRESSION_LEVEL: i32 = 19;
@@ -20,8 +22,9 @@ const MAX_COMPRESSION_LEVEL: i32 = 19;
 pub struct ArchiveConfig {
     directory: Option<PathBuf>,
     s3: Option<S3Config>,
+    mirror: Option<MirrorConfig>,
     /// Without an archive, recompresses old records on each replica. It saves disk, and is off
-    /// because every replica then spends the CPU (`journal/storage-layout.md`).
+    /// because every replica then spends the CPU (`journal/decisions/storage-layout.md`).
     #[serde(default)]
     local_compaction: bool,
     hot_period_s: Option<u32>,
@@ -34,8 +37,19 @@ pub struct ArchiveConfig {
     /// The store of the deterministic simulation, which replaces `directory` and `s3`. No file can set it.
     #[serde(skip)]
     pub injected_backend: Option<Backend>,
+    /// The same for `mirror`.
+    #[serde(skip)]
+    pub injected_mirror: Option<Backend>,
     #[serde(skip)]
     link_directory: Option<PathBuf>,
+}
+
+/// The `[archive.mirror]` table: a second store for the bundles of cases.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MirrorConfig {
+    directory: Option<PathBuf>,
+    s3: Option<S3Config>,
 }
 
 /// The `[archive.s3]` table; see [`S3Options`].
@@ -47,24 +61,85 @@ struct S3Config {
     bucket: String,
     #[serde(default)]
     prefix: String,
-    access_key_id: String,
-    secret_access_key_file: PathBuf,
+    access_key_id: Option<String>,
+    secret_access_key_file: Option<PathBuf>,
+    credentials_file: Option<PathBuf>,
     #[serde(default)]
     encrypt: bool,
     kms_key_id: Option<String>,
+}
+
+impl S3Config {
+    fn get_location(&self) -> (&Option<String>, &str, &str) {
+        (&self.endpoint, &self.bucket, &self.prefix)
+    }
+
+    /// Reads the credentials once, so that a mistake is an error at the start.
+    fn to_options(&self) -> Result<S3Options, String> {
+        let credentials =
+            match (self.access_key_id.clone(), self.secret_access_key_file.clone(), &self.credentials_file) {
+                (Some(access_key_id), Some(path), None) => CredentialFile::SecretKey { path, access_key_id },
+                (None, None, Some(path)) => CredentialFile::Json(path.clone()),
+                _ => {
+                    return Err("set either `access_key_id` and `secret_access_key_file`, or `credentials_file`".into());
+                }
+            };
+        credentials.read_credential()?;
+        let endpoint = self.endpoint.as_deref().map(parse_secure_url).transpose()?;
+        Ok(S3Options {
+            endpoint: self.endpoint.clone(),
+            region: self.region.clone(),
+            bucket: self.bucket.clone(),
+            credentials: Arc::new(credentials),
+            http_client: build_store_client(endpoint.as_ref()).map_err(|error| error.to_string())?,
+            encryption: (self.kms_key_id.clone().map(ServerSideEncryption::Kms))
+                .or(self.encrypt.then_some(ServerSideEncryption::Aes256)),
+        })
+    }
+
+    /// `key` names this table in an error.
+    fn create_backend(&self, key: &str, fleet: FleetId) -> Result<Backend, ArchiveError> {
+        let options = self.to_options().map_err(|cause| ArchiveError::Config(format!("`[{key}]`: {cause}")))?;
+        Backend::new_s3(&options, &format!("{}/{fleet}", self.prefix))
+    }
+}
+
+/// Checks the store of the table `key`, and resolves its relative paths against `base_directory`.
+fn resolve_store(
+    key: &str,
+    directory: &mut Option<PathBuf>,
+    s3: &mut Option<S3Config>,
+    base_directory: &Path,
+) -> Result<(), NodeConfigError> {
+    let secret_files =
+        s3.iter_mut().flat_map(|s3| s3.secret_access_key_file.iter_mut().chain(&mut s3.credentials_file));
+    for path in directory.iter_mut().chain(secret_files) {
+        *path = base_directory.join(&*path);
+    }
+    if directory.is_some() && s3.is_some() {
+        return Err(NodeConfigError::for_key(
+            &format!("{key}.directory"),
+            format!("conflicts with `[{key}.s3]`; keep one"),
+        ));
+    }
+    let endpoint = s3.as_ref().and_then(|s3| s3.endpoint.as_deref()).map(parse_secure_url);
+    endpoint.transpose().map(drop).map_err(|cause| NodeConfigError::for_key(&format!("{key}.s3.endpoint"), cause))
 }
 
 impl ArchiveConfig {
     /// Checks the table, and resolves its relative paths against `base_directory`.
     pub(super) fn resolve(&mut self, base_directory: &Path, data_directory: &Path) -> Result<(), NodeConfigError> {
         self.link_directory = Some(data_directory.join("archive-links"));
-        let secret_file = self.s3.as_mut().map(|s3| &mut s3.secret_access_key_file);
-        for path in self.directory.iter_mut().chain(secret_file) {
-            *path = base_directory.join(&*path);
-        }
+        resolve_store("archive", &mut self.directory, &mut self.s3, base_directory)?;
         let refuse = |key: &str, message: String| Err(NodeConfigError::for_key(key, message));
-        if self.directory.is_some() && self.s3.is_some() {
-            return refuse("archive.directory", "conflicts with `[archive.s3]`; keep one".into());
+        if let Some(MirrorConfig { directory, s3 }) = &mut self.mirror {
+            resolve_store("archive.mirror", directory, s3, base_directory)?;
+            let location = (&*directory, s3.as_ref().map(S3Config::get_location));
+            if location == (&None, None) || location == (&self.directory, self.s3.as_ref().map(S3Config::get_location))
+            {
+                let message = "needs a `directory` or an `[archive.mirror.s3]` that differs from the archive's";
+                return refuse("archive.mirror", message.into());
+            }
         }
         if self.object_mib.is_some_and(|mib| mib.get() > MAX_OBJECT_MIB) {
             return refuse("archive.object_mib", format!("objects are built in memory; use at most {MAX_OBJECT_MIB}"));
@@ -72,10 +147,12 @@ impl ArchiveConfig {
         if self.compression_level.is_some_and(|level| !(1..=MAX_COMPRESSION_LEVEL).contains(&level)) {
             return refuse("archive.compression_level", format!("use 1 to {MAX_COMPRESSION_LEVEL}"));
         }
-        match self.s3.as_ref().and_then(|s3| s3.endpoint.as_deref()).map(parse_secure_url) {
-            Some(Err(cause)) => refuse("archive.s3.endpoint", cause.to_string()),
-            _ => Ok(()),
-        }
+        Ok(())
+    }
+
+    /// Whether the table has `[archive.mirror]`.
+    pub fn has_mirror(&self) -> bool {
+        self.mirror.is_some()
     }
 
     /// Whether the nodes share the configured store.
@@ -110,17 +187,17 @@ impl ArchiveConfig {
                 None => Ok(Backend::new_private(data_directory.join("cold"))),
             };
         };
-        let secret = cbb_api::read_secret_file(&s3.secret_access_key_file)
-            .map_err(|error| ArchiveError::Config(format!("`archive.s3.secret_access_key_file`: {error}")))?;
-        let options = S3Options {
-            endpoint: s3.endpoint.clone(),
-            region: s3.region.clone(),
-            bucket: s3.bucket.clone(),
-            access_key_id: s3.access_key_id.clone(),
-            secret_access_key: secret.trim_start_matches('\u{feff}').trim().to_owned(),
-            encryption: (s3.kms_key_id.clone().map(ServerSideEncryption::Kms))
-                .or(s3.encrypt.then_some(ServerSideEncryption::Aes256)),
-        };
-        Backend::new_s3(&options, &format!("{}/{fleet}", s3.prefix))
+        s3.create_backend("archive.s3", fleet)
+    }
+
+    /// Returns the store of `[archive.mirror]`, if there is one.
+    pub(crate) fn create_mirror_backend(&self, fleet: FleetId) -> Result<Option<Backend>, ArchiveError> {
+        match &self.mirror {
+            Some(MirrorConfig { s3: Some(s3), .. }) => s3.create_backend("archive.mirror.s3", fleet).map(Some),
+            Some(MirrorConfig { directory: Some(path), .. }) => {
+                Ok(Some(Backend::new_directory(path, &fleet.to_string())))
+            }
+            _ => Ok(self.injected_mirror.clone()),
+        }
     }
 }

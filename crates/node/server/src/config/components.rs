@@ -35,6 +35,7 @@ fn convert_milliseconds(milliseconds: impl Into<u32>) -> Duration {
 pub struct IngestConfig {
     clock_error_bound_ms: Option<NonZeroU32>,
     live_batch_interval_ms: Option<u32>,
+    small_batch_interval_ms: Option<u32>,
     live_budget_mib: Option<NonZeroU32>,
     backlog_budget_mib: Option<NonZeroU32>,
     anti_entropy_interval_ms: Option<NonZeroU32>,
@@ -46,6 +47,7 @@ impl IngestConfig {
         let mut options = ReplicaOptions::new(data_directory.join("quarantine"));
         override_with(&mut options.clock_error_bound, self.clock_error_bound_ms, convert_milliseconds);
         override_with(&mut options.live_batch_interval, self.live_batch_interval_ms, convert_milliseconds);
+        override_with(&mut options.small_batch_interval, self.small_batch_interval_ms, convert_milliseconds);
         override_with(&mut options.live_budget_bytes, self.live_budget_mib, convert_mib_to_usize);
         override_with(&mut options.backlog_budget_bytes, self.backlog_budget_mib, convert_mib_to_usize);
         override_with(&mut options.tolerated_delay, storage.tolerated_commit_delay_ms, convert_milliseconds);

@@ -1,4 +1,4 @@
-//! Derives default sizes from the memory that a node may use (`journal/resource-limits.md`).
+//! Derives default sizes from the memory that a node may use (`journal/decisions/resource-limits.md`).
 
 use std::num::NonZeroU32;
 

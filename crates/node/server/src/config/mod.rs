@@ -3,8 +3,9 @@
 mod archive;
 mod components;
 mod memory;
+mod s3_credentials;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -37,6 +38,9 @@ pub struct NodeConfig {
     pub memory_mib: Option<NonZeroU32>,
     /// For tests only: a file through which `cbb bench` injects disk, network and clock faults.
     pub fault_injection_file: Option<PathBuf>,
+    /// The new address of each node by its registered one, until `cbb node update` has registered it.
+    #[serde(default)]
+    pub moved_addresses: BTreeMap<String, String>,
     /// The HTTP API.
     pub http: HttpConfig,
     /// Ingest and replication.
@@ -80,6 +84,20 @@ pub struct HttpConfig {
     /// Limits on clients.
     #[serde(default)]
     pub limits: HttpLimits,
+    /// A further listener, with the operator's own certificate.
+    pub public: Option<PublicListenerConfig>,
+}
+
+/// The `[http.public]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicListenerConfig {
+    /// Where the API is served with this certificate.
+    pub listen_address: SocketAddr,
+    /// The certificate and its intermediate authorities, in PEM.
+    pub certificate_file: PathBuf,
+    /// Its private key, in PEM.
+    pub key_file: PathBuf,
 }
 
 fn get_default_audit_copies() -> u8 {
@@ -90,7 +108,7 @@ fn get_default_audit_copies() -> u8 {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct HttpLimits {
-    /// Open connections per listener. An idle one is closed for a new one.
+    /// The limit of open connections per listener. At the limit, a new connection closes an idle connection.
     pub connections: NonZeroUsize,
     /// Open connections per listener from one IP address.
     pub connections_per_address: NonZeroUsize,
@@ -125,6 +143,9 @@ pub struct OidcConfig {
     pub issuer: String,
     /// The public client that is registered there, and the audience of its ID tokens.
     pub client_id: String,
+    /// Further audiences that an ID token may name, if its `azp` is `client_id`.
+    #[serde(default)]
+    pub trusted_audiences: Vec<String>,
     /// The scopes that `cbb login` requests.
     #[serde(default = "OidcConfig::get_default_scopes")]
     pub scopes: Vec<String>,
@@ -234,13 +255,6 @@ pub enum NodeConfigError {
 }
 
 impl NodeConfigError {
-    pub fn for_listener(key: &str, address: SocketAddr, cause: impl std::fmt::Display) -> Self {
-        Self::for_key(
-            key,
-            format!("cannot listen on {address}: {cause}; choose a free port on an address of this machine"),
-        )
-    }
-
     pub(crate) fn for_key(key: &str, message: impl ToString) -> Self {
         Self::Key { key: key.to_owned(), message: message.to_string() }
     }
@@ -278,6 +292,9 @@ impl NodeConfig {
             .chain(&mut config.pid_file)
             .chain(&mut config.fault_injection_file)
             .chain(webhook_secret_file)
+            .chain(
+                config.http.public.iter_mut().flat_map(|public| [&mut public.certificate_file, &mut public.key_file]),
+            )
         {
             *path = base_directory.join(&*path);
         }
@@ -318,11 +335,29 @@ impl NodeConfig {
                 ));
             }
         }
-        if self.http.listen_address == self.listen_address {
-            return Err(NodeConfigError::for_key(
-                "http.listen_address",
-                "equals `listen_address`; choose another port",
-            ));
+        let listeners = [
+            ("listen_address", Some(self.listen_address)),
+            ("http.listen_address", Some(self.http.listen_address)),
+            ("http.loopback_address", self.http.loopback_address),
+            ("http.public.listen_address", self.http.public.as_ref().map(|public| public.listen_address)),
+        ];
+        let listeners = Vec::from_iter(listeners.into_iter().filter_map(|(key, address)| Some((key, address?))));
+        for (index, (key, address)) in listeners.iter().enumerate() {
+            let is_conflicting = |(_, other): &&(&str, SocketAddr)| {
+                let has_wildcard = address.ip().is_unspecified() || other.ip().is_unspecified();
+                other.port() == address.port() && (has_wildcard || other.ip() == address.ip())
+            };
+            if let Some((other_key, _)) = listeners[..index].iter().find(is_conflicting) {
+                return Err(NodeConfigError::for_key(
+                    key,
+                    format!("has the port of `{other_key}`; choose another port"),
+                ));
+            }
+        }
+        let has_port =
+            |address: &&String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if let Some(address) = self.moved_addresses.iter().flat_map(<[_; 2]>::from).find(|address| !has_port(address)) {
+            return Err(NodeConfigError::for_key("moved_addresses", format!("{address:?} is not HOST:PORT")));
         }
         if let Some(address) = self.http.loopback_address
             && !address.ip().is_loopback()
@@ -402,6 +437,8 @@ mod tests {
             (format!("{VALID}limits.connections = 0"), "`http.limits.connections`", "nonzero"),
             (VALID.replace("0.0.0.0:7400", "7400"), "`listen_address`", "IP address and a port"),
             (VALID.replace("7443", "7400"), "`http.listen_address`", "another port"),
+            (format!("{VALID}loopback_address = '127.0.0.1:7443'"), "`http.loopback_address`", "another port"),
+            (format!("{VALID}[moved_addresses]\n'a:1' = 'b'"), "`moved_addresses`", "HOST:PORT"),
             (VALID.replace("identity.json", "data/id"), "`identity_file`", "move it out"),
             (VALID.replace("data_directory = 'data'", ""), "`data_directory`", "missing"),
         ];

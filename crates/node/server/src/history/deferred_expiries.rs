@@ -5,8 +5,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_archive::RetentionPlan;
-use cbb_control_state::{Command, ControlState, HoldTimes, ImportCommand, create_expiry_commands, split_changes};
-use cbb_expiry::ExpiryChange;
+use cbb_control_state::{
+    CaseCommand, Command, ControlState, HoldTimes, ImportCommand, create_expiry_commands, split_changes,
+};
+use cbb_expiry::{ErasedRanges, ExpiredRanges, ExpiryChange};
 use cbb_format::{ChainId, SequenceSet};
 
 use super::{holds, losses};
@@ -36,7 +38,7 @@ async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &Ho
     }
     let mut plan = RetentionPlan { losses: losses::list_chain_losses(state), ..RetentionPlan::default() };
     for hold in Vec::from_iter(state.iter_unknown_holds(known_holds)) {
-        (holds::protect_hold(node, state, &hold.selection, &mut plan).await)
+        (holds::protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await)
             .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
     }
     let (archive, mut held) = (&node.history.archive, BTreeMap::<ChainId, SequenceSet>::new());
@@ -51,14 +53,16 @@ async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &Ho
     for changes in Vec::from_iter(split_changes(&deferred)) {
         let mut remainder = changes.to_vec();
         for change in &mut remainder {
-            if let ExpiryChange::Expire { chain, ranges, .. } = change
+            if let ExpiryChange::Expire { chain, ranges: ExpiredRanges { sequences, .. }, .. }
+            | ExpiryChange::Erase { chain, ranges: ErasedRanges { sequences, .. } } = change
                 && let Some(held) = held.get(chain)
             {
-                ranges.sequences = ranges.sequences.subtract(held);
+                *sequences = sequences.subtract(held);
             }
         }
         // With the version, the commit fails if a hold has been created since `state`.
         let mut commands = create_expiry_commands(Some(state.retention.get_policy_version(&state.holds)), &remainder);
+        commands.push(Command::Case(CaseCommand::CheckHoldVersion(state.cases.get_hold_version())));
         let (known_holds, changes) = (known_holds.clone(), changes.to_vec());
         commands.push(Command::Import(ImportCommand::ResolveExpiries { known_holds, changes }));
         node.control.propose(Command::Atomic(commands)).await.map_err(|error| error.to_string())?;
@@ -69,6 +73,10 @@ async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &Ho
 /// Decides the deferred expiries of the shards of which this node is the primary, whenever there are some.
 pub(super) async fn decide_deferred_expiries(node: Weak<Node>) {
     let Some(mut states) = node.upgrade().map(|node| node.control.subscribe()) else { return };
+    let register = |node: Arc<Node>| {
+        node.platform.jobs.register("retention", "taking over the expiries of another history has failed")
+    };
+    let Some(job) = node.upgrade().map(register) else { return };
     let mut retry_interval = MIN_RETRY_INTERVAL;
     // While a gap is open or a restoration runs, a disk can still return a hold.
     let is_due =
@@ -77,7 +85,9 @@ pub(super) async fn decide_deferred_expiries(node: Weak<Node>) {
         let Some(node) = node.upgrade() else { return };
         let (state, mut has_failed) = (node.control.get_state(), false);
         for known_holds in Vec::from_iter(state.imports.deferred_expiries.iter_known_holds()) {
-            if let Err(cause) = decide_changes(&node, &state, known_holds).await {
+            let result = decide_changes(&node, &state, known_holds).await;
+            if let Err(cause) = &result {
+                job.record_result(&result);
                 tracing::warn!(cause, "cannot yet take over the expiries of another history");
                 has_failed = true;
             }
@@ -85,5 +95,8 @@ pub(super) async fn decide_deferred_expiries(node: Weak<Node>) {
         drop(node);
         retry_interval = if has_failed { (2 * retry_interval).min(MAX_RETRY_INTERVAL) } else { MIN_RETRY_INTERVAL };
         tokio::time::sleep(retry_interval).await;
+        if !has_failed || !is_due(&states.borrow()) {
+            job.clear_failure();
+        }
     }
 }

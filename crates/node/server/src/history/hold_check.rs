@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_cases::convert_hold;
 use cbb_control_state::{HoldSelection, Shard};
 use cbb_evidence::{Incomplete, Reason};
 use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SequenceSet};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use super::holds::{SlicedQuery, convert_hold, list_held_robots};
+use super::holds::{SlicedQuery, list_held_robots};
 use super::replica_calls::{call_replicas, may_have_expired_entries};
 use crate::Node;
 
@@ -95,11 +96,14 @@ async fn check_logged_expiries(
     idle_nodes: BTreeMap<NodeId, BTreeSet<String>>,
 ) -> Result<(), String> {
     let (state, archive) = (node.control.get_state(), &node.history.archive);
-    let shard_ids =
-        BTreeSet::from_iter(shards.iter().flat_map(|it| state.list_shard_ancestors(it.id).into_iter().chain([it.id])));
+    let shard_ids = BTreeSet::from_iter(
+        shards.iter().flat_map(|shard| state.list_shard_ancestors(shard.id).into_iter().chain([shard.id])),
+    );
     let now = node.get_wall_time();
     // A node commits one expiry of a shard at a time.
-    for expiry in BTreeMap::from_iter(state.retention.expiries.iter().map(|it| ((it.shard, it.node), it))).into_values()
+    for expiry in
+        BTreeMap::from_iter(state.retention.expiries.iter().map(|expiry| ((expiry.shard, expiry.node), expiry)))
+            .into_values()
     {
         let committed_digests = idle_nodes.get(&expiry.node);
         let max_age_ns = if committed_digests.is_some() { MAX_UPLOAD_AGE_NS } else { MAX_PENDING_AGE_NS };
@@ -107,7 +111,10 @@ async fn check_logged_expiries(
             && shard_ids.contains(&expiry.shard)
             && !committed_digests.is_some_and(|digests| digests.contains(&expiry.catalog_digest.to_string()))
             && expiry.time >= now.saturating_sub(max_age_ns)
-            && !archive.is_expiry_committed(expiry.shard, expiry.catalog_digest).await.map_err(|it| it.to_string())?
+            && !archive
+                .is_expiry_committed(expiry.shard, expiry.catalog_digest)
+                .await
+                .map_err(|error| error.to_string())?
         {
             return Err(format!(
                 "node {} has logged an expiry that is not in the catalogue, and can still take effect",

@@ -3,33 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_archive::RetentionPlan;
+use cbb_archive::{PlannedHold, RetentionPlan};
+use cbb_cases::convert_hold;
 use cbb_causality::{ClockPolicy, Window};
-use cbb_control_state::{ControlState, HoldSelection, Robot};
-use cbb_evidence::{Answer, Circle, CitationStatus, EventCitation, Reason, Selection};
-use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
+use cbb_control_state::{ControlState, HOLD_MARGIN_NS, HoldSelection, Robot};
+use cbb_evidence::{Answer, CitationStatus, DecodedRobot, EventCitation, Reason, Selection};
+use cbb_format::{ChainId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 use cbb_query::{QueryError, QueryResult};
 
 use super::losses::{iter_robot_losses, list_chain_losses};
 use crate::Node;
 
-/// A proof runs to the end of a leaf of the transparency log, a few seconds past the window.
-const WINDOW_MARGIN_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 /// A window whose query is too large is halved, down to this length.
 const MIN_SLICE_NS: u64 = 100_000_000;
-
-/// Returns the query of `hold`.
-pub fn convert_hold(state: &ControlState, hold: &HoldSelection) -> Selection {
-    let site = state.sites.get(hold.site).map(|site| site.name.clone());
-    Selection {
-        zones: hold.zones.clone(),
-        near: hold.near.map(|[x, y, radius]| Circle { x, y, radius }),
-        robots: state.robots.expand_names(&hold.robots, &[hold.site]),
-        types: hold.types.clone(),
-        ..Selection::new(site.unwrap_or_default(), hold.from, hold.to)
-    }
-}
 
 /// Returns the entries that `answer` lists or has in its window, and all that those cite, loaded or not.
 fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
@@ -43,7 +30,9 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
             add_entries(chain, sequence.saturating_sub(1), sequence + 1);
             // The entry at the sequence of a lost or contradicted target proves that status.
             let is_contradicted = |status| matches!(status, CitationStatus::LostTail | CitationStatus::Mismatch);
-            for citation in event.citations().filter(|it| it.target.is_some() || is_contradicted(it.status)) {
+            for citation in
+                event.citations().filter(|citation| citation.target.is_some() || is_contradicted(citation.status))
+            {
                 add_entries(citation.token.chain, citation.token.sequence, citation.token.sequence);
             }
         } else if event.is_listed() {
@@ -60,7 +49,7 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
 fn has_lost_entries(answer: &Answer, state: &ControlState) -> bool {
     let losses = list_chain_losses(state);
     let has_loss =
-        |name| state.robots.get_by_name(name).is_some_and(|it| iter_robot_losses(state, it.id).next().is_some());
+        |name| state.robots.get_by_name(name).is_some_and(|robot| iter_robot_losses(state, robot.id).next().is_some());
     // The span of a lost branch has the reason `fork`.
     let mut spans = answer.get_summary().incomplete.iter();
     let is_lost = |citation: EventCitation<'_>| {
@@ -99,7 +88,7 @@ impl<'a> SlicedQuery<'a> {
     }
 
     pub async fn run_next(&mut self) -> Result<Option<QueryResult>, String> {
-        let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All).with_deferred_payloads();
+        let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All).with_deferred_expiries();
         while let Some(slice) = self.pop_slice() {
             let Selection { from, to, .. } = slice;
             match queries.run_query_in_memory(slice.clone()).await {
@@ -121,7 +110,7 @@ impl<'a> SlicedQuery<'a> {
     }
 
     /// Like [`Self::run_next`], but fails unless a quorum has served all that it holds.
-    async fn run_next_confirmed(&mut self) -> Result<Option<QueryResult>, String> {
+    pub async fn run_next_confirmed(&mut self) -> Result<Option<QueryResult>, String> {
         match self.run_next().await? {
             Some(result) if !result.get_answer().get_header().is_fork_absence_confirmed => {
                 Err("too few replicas answered".into())
@@ -140,42 +129,60 @@ pub(super) fn list_held_robots<'a>(state: &'a ControlState, hold: &HoldSelection
     robots.filter(is_held).collect()
 }
 
-/// Adds what `hold` needs to `plan`, or fails if that is not certain.
+/// Adds what the hold `name` of `hold` needs to `plan`, or fails if that is not certain.
 pub(super) async fn protect_hold(
     node: &Node,
     state: &Arc<ControlState>,
+    name: &str,
     hold: &HoldSelection,
     plan: &mut RetentionPlan,
 ) -> Result<(), String> {
     let selection = convert_hold(state, hold);
     // A bundle also has the seals of the robots that were elsewhere.
     let robots = list_held_robots(state, hold);
-    let window =
-        Window { from: hold.from.saturating_sub(WINDOW_MARGIN_NS), to: hold.to.saturating_add(WINDOW_MARGIN_NS) };
+    let window = Window { from: hold.from.saturating_sub(HOLD_MARGIN_NS), to: hold.to.saturating_add(HOLD_MARGIN_NS) };
     let site = state.sites.get(hold.site).ok_or("its site is unknown")?;
     for robot in &robots {
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
     let mut has_loss = has_bystander_loss(node, state, hold).await?;
-    let mut slices = SlicedQuery::new(node, selection);
+    let (mut slices, mut earliest) = (SlicedQuery::new(node, selection), window.from);
     if !hold.zones.is_empty() || hold.near.is_some() {
         // A later fork or upload can select any of these robots, when it is too late to keep what they cite.
         slices.selected_robots.extend(robots.iter().map(|robot| robot.name.clone()));
     }
     while let Some(result) = slices.run_next_confirmed().await? {
         let state = state.clone();
-        let inspect = move || (list_held_entries(result.get_answer()), has_lost_entries(result.get_answer(), &state));
-        let (entries, is_incomplete) = node.platform.run_blocking(WorkClass::Background, inspect).await;
+        let inspect = move || {
+            let answer = result.get_answer();
+            let required =
+                Vec::from_iter(answer.get_robots().iter().flat_map(DecodedRobot::get_required_entries).copied());
+            let start = answer
+                .iter_by_chain()
+                .filter(|event| !event.is_retained())
+                .map(|event| event.interval().earliest)
+                .min();
+            (list_held_entries(answer), required, start, has_lost_entries(answer, &state))
+        };
+        let (entries, required, start, is_incomplete) =
+            node.platform.run_blocking(WorkClass::Background, inspect).await;
         has_loss |= is_incomplete;
+        earliest = start.map_or(earliest, |start| start.min(earliest));
         for (chain, sequences) in entries {
             let held = plan.held_sequences.entry(chain).or_default();
             sequences.get_ranges().iter().for_each(|range| held.insert(*range));
         }
+        // A later query requests the same entries, to date, locate and cover the window.
+        required
+            .into_iter()
+            .for_each(|(chain, sequences)| plan.kept_headers.entry(chain).or_default().insert(sequences));
     }
     // A replica can drop an extent before this node knows the finding.
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
-    if has_loss || list_chain_losses(&node.control.get_state()) != plan.losses {
+    let has_lost_entries = has_loss || list_chain_losses(&node.control.get_state()) != plan.losses;
+    plan.holds.push(PlannedHold { name: name.to_owned(), earliest, has_lost_entries });
+    if has_lost_entries {
         tracing::warn!(
             site = site.name,
             hold.to,

@@ -1,24 +1,24 @@
 //! Long operations on stored history, which an operator starts on all nodes and then polls.
 
-use std::collections::VecDeque;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::history::{DamageInfo, JobKind, JobStatus, NodeJobStatus};
 use cbb_archive::{ArchiveError, PassReport};
-use cbb_control_state::{NodeStatus, RetentionChange};
+use cbb_control_state::NodeStatus;
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
 use futures::FutureExt;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{RuleChoice, plan_retention};
 use crate::Node;
+use crate::history::erasure_step::{ErasureStep, run_step};
+use crate::node_state::history::SharedStatus;
 use crate::operations::archived_state::{archive_state, scrub_copies};
 
 const MAX_REMEMBERED_JOBS: usize = 64;
@@ -29,23 +29,18 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-type SharedStatus = Arc<Mutex<NodeJobStatus>>;
-
-/// The node's latest jobs by id, oldest first.
-#[derive(Default)]
-pub(crate) struct JobTable(Mutex<VecDeque<(u64, SharedStatus)>>);
-
-impl JobTable {
-    pub fn count_running(&self) -> usize {
-        self.0.lock().iter().filter(|(_, status)| !status.lock().finished).count()
-    }
+/// What a job does on each node.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Task {
+    Operator(JobKind),
+    Erasure(ErasureStep),
 }
 
 /// Returns the status of a job, after starting it if it is unknown and `kind` is given.
 #[derive(Serialize, Deserialize)]
 struct PollJob {
     id: u64,
-    kind: Option<JobKind>,
+    kind: Option<Task>,
 }
 
 impl Rpc for PollJob {
@@ -66,6 +61,11 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 
 /// Polls the job `id` on every node, and starts it there if `kind` is given.
 pub async fn poll_job(node: &Node, id: u64, kind: Option<JobKind>) -> JobStatus {
+    poll_task(node, id, kind.map(Task::Operator)).await
+}
+
+/// As [`poll_job`], for any task.
+pub(super) async fn poll_task(node: &Node, id: u64, kind: Option<Task>) -> JobStatus {
     let (state, request) = (node.control.get_state(), PollJob { id, kind });
     let members = state.nodes.iter().filter(|member| member.status != NodeStatus::Removed);
     let polls = members.map(|member| async {
@@ -96,7 +96,12 @@ fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<Nod
     }
     let (status, task_node) = (SharedStatus::default(), node.clone());
     jobs.push_back((id, status.clone()));
-    node.tasks.spawn(async move { finish_job(run_job(&task_node, kind, &status), &status).await });
+    node.tasks.spawn(async move {
+        match kind {
+            Task::Operator(kind) => finish_job(run_job(&task_node, kind, &status), &status).await,
+            Task::Erasure(step) => finish_job(run_step(&task_node, step), &status).await,
+        }
+    });
     Ok(NodeJobStatus::default())
 }
 
@@ -143,14 +148,18 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
         JobKind::Expire => (None, false),
         JobKind::PreviewExpiry { change } => (change, true),
     };
-    let change = change.map(|change| RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds });
     if let Some(plan) = plan_retention(node, RuleChoice::Latest(change)).await.map_err(ArchiveError::Retention)? {
-        let previous_set = node.control.get_state().expiry_set.clone();
-        archive.apply_retention(plan, is_dry_run, report_progress).await?;
+        let (previous_set, holds) = (node.control.get_state().expiry_set.clone(), plan.list_blocking_holds());
+        if archive.apply_retention(plan, is_dry_run, report_progress).await?.expiry.held_entries > 0 {
+            status.lock().holds = holds.into_iter().map(|hold| (hold.name, hold.has_lost_entries)).collect();
+        }
         let state = node.control.get_state();
         // After a rollback, only the archive's copy of the state says which payloads have expired.
         if !is_dry_run && !state.expiry_set.is_same_version(&previous_set) {
             archive_state(node, state.state_archive.changed_version).await?;
+        }
+        if !is_dry_run {
+            node.tables.enforce_expiry().await.map_err(|error| ArchiveError::Retention(error.to_string()))?;
         }
         let robots = archive.list_withheld_robots().into_iter().filter_map(|id| state.robots.get(id));
         status.lock().withheld_robots = robots.map(|robot| robot.name.clone()).collect();

@@ -15,7 +15,9 @@ pub(super) fn iter_robot_losses(
     robot: RobotId,
 ) -> impl Iterator<Item = (ChainId, SequenceRange)> {
     let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
-    findings.filter(|finding| finding.kind == FindingKind::RecorderLoss).filter_map(|it| it.chain.zip(it.sequences))
+    findings
+        .filter(|finding| finding.kind == FindingKind::RecorderLoss)
+        .filter_map(|finding| finding.chain.zip(finding.sequences))
 }
 
 /// As [`cbb_archive::Cluster::list_losses`].
@@ -24,7 +26,9 @@ pub(super) fn list_losses(control: &Control) -> StreamSequences {
     for shard in state.shards.iter_node(control.get_node_id()) {
         for robot in state.robots.iter_shard(shard.id).map(|robot| robot.id) {
             for (chain, sequences) in iter_robot_losses(&state, robot) {
-                for class in [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed] {
+                for class in
+                    [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed, StreamClass::Payloads]
+                {
                     losses.entry(StreamKey { robot, chain, class }).or_default().insert(sequences);
                 }
             }
@@ -43,11 +47,13 @@ pub(super) async fn report_losses(node: &Node, sequences: StreamSequences) -> Re
         for &range in set.get_ranges() {
             let summaries = extents.iter().map(|(_, extent)| &extent.summary);
             let summaries = summaries.filter(|summary| summary.range.sequences.intersect(&range).is_some());
-            // Without an extent, another node has reported the range, and this one has dropped it since.
+            // If no extent is left, another node has reported the range, and this node has dropped the extent since
+            // that report.
             let Some(max_declared_age_ns) = summaries.map(cbb_format::loss::get_max_declared_age_ns).max() else {
                 continue;
             };
-            let detail = "the archive's object with these entries is destroyed".to_owned();
+            let contents = if stream.class == StreamClass::Payloads { "the deferred payloads of " } else { "" };
+            let detail = format!("the archive's object with {contents}these entries is destroyed");
             let finding = Finding {
                 robot: Some(stream.robot),
                 chain: Some(stream.chain),

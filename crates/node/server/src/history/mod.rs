@@ -1,7 +1,10 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
 mod adoption;
+mod case_holds;
 mod deferred_expiries;
+pub mod erasure;
+mod erasure_step;
 mod hold_check;
 mod holds;
 mod indexed_objects;
@@ -9,18 +12,21 @@ pub mod jobs;
 mod losses;
 mod replica_calls;
 mod salvaged_copies;
+mod site_rules;
 mod unlinked_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use cbb_api::history::ChangeRetention;
 use cbb_archive::{
-    Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, RetentionPlan, ShardView, StreamSequences,
+    Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, LogLeaf, PlainObjects, RetentionPlan, ShardView,
+    StreamSequences,
 };
 use cbb_consensus::Control;
 use cbb_control_state::{
-    Command, ControlState, Expiry, GapState, RetentionChange, RetentionCommand, create_expiry_commands,
+    CaseCommand, Command, ControlState, Expiry, GapState, RetentionCommand, create_expiry_commands,
 };
 use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::codec::compute_checksum;
@@ -31,59 +37,65 @@ use cbb_format::{
 use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
 use cbb_transparency::{ProofRequest, RangeRequest};
-pub use hold_check::list_expired_robots;
-pub use holds::convert_hold;
-pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
-pub use unlinked_ends::find_unlinked_starts;
 
 use crate::Node;
 use crate::config::NodeConfig;
-use crate::operations::archived_state::{StateArchiver, archive_state};
+use crate::node_state::archiver::StateArchiver;
+use crate::operations::archived_state::archive_state;
 use crate::operations::lineage::check_deletion;
+
+pub use crate::node_state::history::History;
+pub use hold_check::list_expired_robots;
+pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
+pub use site_rules::create_rule_command;
+pub use unlinked_ends::find_unlinked_starts;
 
 /// Scheduled retention waits this long after a restore or a rollback, which can have lost holds.
 const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
 
-/// A node's cold tier, and its jobs.
-pub struct History {
-    /// The cold tier.
-    pub archive: Archive,
-    pub(crate) jobs: jobs::JobTable,
-    pub(crate) state_archiver: StateArchiver,
-    cluster: Arc<NodeCluster>,
-}
-
-impl History {
-    /// Attaches the cold tier to `store`. This must precede recovery, which imports the catalogue.
-    pub(crate) fn start(
-        platform: &Platform,
-        config: &NodeConfig,
-        control: &Control,
-        store: &Store,
-    ) -> Result<Self, ArchiveError> {
-        let fleet = control.get_state().fleet.clone();
-        let cluster =
-            Arc::new(NodeCluster { control: control.clone(), clock: platform.clock.clone(), node: OnceLock::new() });
-        let (backend, states) = (config.archive.create_backend(&config.data_directory, fleet.id)?, control.subscribe());
-        let get_archive_id = move || states.borrow().archive_id;
-        let objects = EncryptedObjects::new(platform.clone(), backend.clone(), &fleet.secret_seed, get_archive_id);
-        let archive = Archive::start(
-            platform.clone(),
-            store.clone(),
-            cluster.clone(),
-            backend,
-            fleet.get_digest_secret(),
-            config.archive.to_options(),
-        )?;
-        Ok(Self { archive, jobs: jobs::JobTable::default(), state_archiver: StateArchiver::new(objects), cluster })
-    }
+/// Attaches the cold tier to `store`. This must precede recovery, which imports the catalogue.
+/// The caller passes the [`NodeCluster`] to [`connect_node`].
+pub(crate) fn start_history(
+    platform: &Platform,
+    config: &NodeConfig,
+    control: &Control,
+    store: &Store,
+) -> Result<(History, Arc<NodeCluster>), ArchiveError> {
+    let fleet = control.get_state().fleet.clone();
+    let cluster = Arc::new(NodeCluster {
+        control: control.clone(),
+        clock: platform.clock.clone(),
+        node: OnceLock::new(),
+        plan_updater: Default::default(),
+    });
+    let (backend, states) = (config.archive.create_backend(&config.data_directory, fleet.id)?, control.subscribe());
+    let get_archive_id = move || states.borrow().archive_id;
+    let plain_objects = PlainObjects::new(backend.clone(), get_archive_id.clone()).map(Arc::new);
+    let objects = EncryptedObjects::new(platform.clone(), backend.clone(), &fleet.secret_seed, get_archive_id);
+    let archive = Archive::start(
+        platform.clone(),
+        store.clone(),
+        cluster.clone(),
+        backend,
+        fleet.get_digest_secret(),
+        config.archive.to_options(),
+    )?;
+    let history = History {
+        archive,
+        jobs: Default::default(),
+        erasures: Default::default(),
+        state_archiver: StateArchiver::new(objects),
+        plain_objects,
+    };
+    Ok((history, cluster))
 }
 
 /// Lets the cold tier use the components that started after it.
-pub(crate) fn connect_node(node: &Arc<Node>) {
-    let _ = node.history.cluster.node.set(Arc::downgrade(node));
+pub(crate) fn connect_node(node: &Arc<Node>, cluster: &NodeCluster) {
+    let _ = cluster.node.set(Arc::downgrade(node));
     node.tasks.spawn(deferred_expiries::decide_deferred_expiries(Arc::downgrade(node)));
     jobs::register_handler(node);
+    erasure::start_following(node);
     hold_check::register_handler(node);
     salvaged_copies::register_handler(node);
     unlinked_ends::register_handler(node);
@@ -91,10 +103,12 @@ pub(crate) fn connect_node(node: &Arc<Node>) {
     indexed_objects::register_handler(node);
 }
 
-struct NodeCluster {
+/// What the cold tier sees of the cluster.
+pub(crate) struct NodeCluster {
     control: Control,
     clock: Arc<dyn Clock>,
     node: OnceLock<Weak<Node>>,
+    plan_updater: case_holds::PlanUpdater,
 }
 
 impl NodeCluster {
@@ -186,7 +200,7 @@ impl Cluster for NodeCluster {
 
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
         let state = self.control.get_state();
-        if state.retention.rules.is_empty() {
+        if !state.has_retention_rule() {
             return Ok(None);
         }
         let node = self.get_node()?;
@@ -205,7 +219,14 @@ impl Cluster for NodeCluster {
             );
         }
         // A refusal can still be in an outbox, or in the state that this node has only now confirmed.
-        if self.control.list_findings(None).await.pending.iter().any(|it| it.kind == FindingKind::WitnessRefusal) {
+        if self
+            .control
+            .list_findings(None)
+            .await
+            .pending
+            .iter()
+            .any(|finding| finding.kind == FindingKind::WitnessRefusal)
+        {
             return Ok(None);
         }
         Ok(plan.filter(|_| !is_retention_paused(&node)))
@@ -223,6 +244,10 @@ impl Cluster for NodeCluster {
         plan_holds(&node, &self.control.get_state()).await.map(Some)
     }
 
+    async fn update_plan(&self, plan: &Arc<RetentionPlan>) -> Result<Option<Arc<RetentionPlan>>, String> {
+        self.plan_updater.update_plan(&*self.get_node()?, plan).await
+    }
+
     fn get_expiry_set(&self) -> ExpirySet {
         self.control.get_state().expiry_set.clone()
     }
@@ -234,7 +259,8 @@ impl Cluster for NodeCluster {
     async fn extend_expiry_set(&self, plan: &RetentionPlan, changes: Vec<ExpiryChange>) -> Result<(), String> {
         self.check_deletion().await?;
         for command in create_expiry_commands(Some(plan.policy_version), &changes) {
-            self.control.propose(command).await.map_err(|error| error.to_string())?;
+            let check = Command::Case(CaseCommand::CheckHoldVersion(plan.case_version));
+            self.control.propose(Command::Atomic(vec![check, command])).await.map_err(|error| error.to_string())?;
         }
         Ok(())
     }
@@ -246,7 +272,8 @@ impl Cluster for NodeCluster {
         time: Timestamp,
     ) -> Result<Vec<LogLeaf>, String> {
         let range = RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
-        let leaves = self.get_node()?.transparency.list_leaves(range, time).await.map_err(|error| error.to_string())?;
+        let leaves =
+            self.get_node()?.transparency.list_leaves(&[range], time).await.map_err(|error| error.to_string())?;
         Ok(Vec::from_iter(leaves.into_iter().map(|leaf| LogLeaf {
             sequences: SequenceRange::new(leaf.first_sequence, leaf.last_sequence),
             last_hash: cbb_format::Hash(leaf.last_hash),
@@ -330,36 +357,42 @@ pub(crate) enum RuleChoice {
     /// Those whose grace period has ended.
     Scheduled,
     /// The latest, after an optional change.
-    Latest(Option<RetentionChange>),
+    Latest(Option<ChangeRetention>),
 }
 
 /// Returns the plan for the confirmed rules, unless there is no rule.
 pub(crate) async fn plan_retention(node: &Node, choice: RuleChoice) -> Result<Option<RetentionPlan>, String> {
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
     let state = node.control.get_state();
-    let mut rules = (*state.retention.rules).clone();
+    let mut rules = ControlState::clone(&state);
     if let RuleChoice::Latest(Some(change)) = &choice {
-        rules.apply_change(change).map_err(|error| error.to_string())?;
+        let result = create_rule_command(&rules, change, 0).and_then(|command| rules.apply(command));
+        result.map_err(|error| error.to_string())?;
     }
-    if rules.is_empty() {
+    if !rules.has_retention_rule() {
         return Ok(None);
     }
     // One wrong clock must not expire anything early.
     let now = node.replica.get_time_interval().ok_or("no two nodes agree on the time")?.earliest;
-    if matches!(choice, RuleChoice::Scheduled) {
-        rules = state.retention_grace.get_scheduled_rules(&rules, now);
-        if rules.is_empty() {
-            return Ok(None);
-        }
+    let compute_cutoffs = |site| match choice {
+        RuleChoice::Scheduled => rules.resolve_scheduled_rules(site, now).compute_cutoffs(now),
+        RuleChoice::Latest(_) => rules.resolve_rules(site).compute_cutoffs(now),
+    };
+    let cutoffs = compute_cutoffs(None);
+    let site_cutoffs = BTreeMap::from_iter(rules.site_retention.keys().map(|id| (*id, compute_cutoffs(Some(*id)))));
+    if site_cutoffs.values().chain([&cutoffs]).all(|cutoffs| *cutoffs == Default::default()) {
+        return Ok(None);
     }
-    let (cutoffs, plan) = (rules.compute_cutoffs(now), plan_holds(node, &state).await?);
-    Ok(Some(RetentionPlan { type_cutoffs: cutoffs.type_cutoffs, default_cutoff: cutoffs.default_cutoff, ..plan }))
+    let site_rules = site_rules::list_site_rules(&state, &cutoffs, &site_cutoffs, now);
+    let (type_cutoffs, default_cutoff) = (cutoffs.type_cutoffs, cutoffs.default_cutoff);
+    Ok(Some(RetentionPlan { type_cutoffs, default_cutoff, site_rules, ..plan_holds(node, &state).await? }))
 }
 
 /// Returns the sequences at which a later boot has replaced a cited entry. Their headers prove the status `lost_tail`.
 fn list_lost_tail_targets(state: &ControlState) -> BTreeMap<ChainId, SequenceSet> {
     let mut targets = BTreeMap::<ChainId, SequenceSet>::new();
-    let findings = state.findings.iter().map(|record| &record.finding).filter(|it| it.kind == FindingKind::LostTail);
+    let findings =
+        state.findings.iter().map(|record| &record.finding).filter(|finding| finding.kind == FindingKind::LostTail);
     for Citation { token, .. } in findings.filter_map(|finding| Citation::from_bytes(&finding.evidence).ok()) {
         targets.entry(token.chain).or_default().insert(SequenceRange::new(token.sequence, token.sequence));
     }
@@ -384,8 +417,9 @@ async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> Result<RetentionP
         ..RetentionPlan::default()
     };
     for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
-        (holds::protect_hold(node, state, &hold.selection, &mut plan).await)
+        (holds::protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await)
             .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
     }
+    case_holds::protect_cases(node, state, 0, &mut plan).await?;
     Ok(plan)
 }

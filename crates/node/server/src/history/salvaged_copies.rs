@@ -57,8 +57,8 @@ async fn has_entries(store: &Store, Candidate { summary, is_deleted }: &Candidat
     }
     let records = store.read_records(&stream, sequences, usize::MAX).await?.records;
     let summaries = records.iter().map(|record| record.get_summary());
-    let readable = summaries.filter(|it| *is_deleted || !it.flags.intersects(SummaryFlags::EXPIRED));
-    Ok(readable.map(|it| it.range.sequences).collect::<SequenceSet>().covers(sequences))
+    let readable = summaries.filter(|summary| *is_deleted || !summary.flags.intersects(SummaryFlags::EXPIRED));
+    Ok(readable.map(|summary| summary.range.sequences).collect::<SequenceSet>().covers(sequences))
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
@@ -67,7 +67,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
         // Each read of a hung archive takes its whole timeout, so the first failure stands for the later ones.
         let mut is_archive_down = false;
         for (candidate, status) in
-            candidates.iter().zip(&mut statuses).filter_map(|(it, status)| Some((it.as_ref()?, status)))
+            candidates.iter().zip(&mut statuses).filter_map(|(candidate, status)| Some((candidate.as_ref()?, status)))
         {
             let Summary { stream, range, .. } = candidate.summary;
             let is_archived = node.store.get_archived_sequences(&stream).overlaps(range.sequences);
@@ -91,7 +91,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 /// Returns nothing for a segment of which the store itself recognizes a duplicate.
 fn create_candidate(robot: &Robot, expiry_set: &ExpirySet, bytes: &Bytes) -> Option<Candidate> {
     let (segment, mut decoded) = (Segment::parse(bytes.clone()).ok()?, DecodedSegment::default());
-    decoded.decode(&segment).ok()?;
+    decoded.decode(&segment).ok().filter(|()| !decoded.has_deferred_payload())?;
     let stream = StreamKey { robot: robot.id, chain: segment.chain, class: StreamClass::Sealed };
     let is_revoked = |key_id| robot.get_key(key_id).is_some_and(|key| key.revocation.is_some());
     let has_other_class = segment.seals.is_empty() || segment.seals.iter().any(|seal| is_revoked(seal.key_id));
@@ -120,7 +120,9 @@ pub async fn find_salvaged_copies(
         return Ok(statuses);
     }
     let replies = call_replicas(node, &[shard], &request, CALL_TIMEOUT).await?;
-    for (index, candidate) in request.0.iter().enumerate().filter_map(|(index, it)| Some((index, it.as_ref()?))) {
+    for (index, candidate) in
+        request.0.iter().enumerate().filter_map(|(index, candidate)| Some((index, candidate.as_ref()?)))
+    {
         let list_replicas = |is_counted: fn(&CopyStatus) -> bool| {
             replies.iter().filter(move |(_, reply)| reply.get(index).is_some_and(is_counted)).map(|(node, _)| *node)
         };

@@ -56,7 +56,8 @@ async fn read_states(platform: &Platform, directory: &Path) -> Result<(Vec<Contr
     Ok((results.into_iter().flatten().collect(), causes))
 }
 
-/// Returns a name that is equal for all copies of one directory, so that a repetition ends an interrupted import.
+/// Returns a name that is equal for all copies of one directory. Repeating an interrupted import therefore completes
+/// that import.
 fn derive_import_name(states: &[&ControlState], streams: &[StreamStatus]) -> String {
     let versions = Vec::from_iter(states.iter().map(|state| state.version));
     let ranges = Vec::from_iter(streams.iter().map(|stream| (stream.key, &stream.ranges)));

@@ -29,8 +29,8 @@ pub(super) async fn read_disk_owner(platform: &Platform, data_directory: &Path) 
 /// Returns the only node of `state` that can have listed `observed_nodes` in release 0.1.0.
 fn find_observer(state: &ControlState, observed_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
     let is_observer = |observer: NodeId, node: NodeId| {
-        let holders = rank_holders(state, cbb_crypto::sha256(&[&node.0.to_le_bytes()]), node);
-        holders.into_iter().filter(|holder| *holder != node).take(OBSERVER_COUNT).any(|holder| holder == observer)
+        let replica_nodes = rank_holders(state, cbb_crypto::sha256(&[&node.0.to_le_bytes()]), node);
+        replica_nodes.into_iter().filter(|holder| *holder != node).take(OBSERVER_COUNT).any(|holder| holder == observer)
     };
     let members = || state.nodes.iter_members().map(|node| node.id);
     let mut candidates = Vec::new();

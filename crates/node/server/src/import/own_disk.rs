@@ -18,6 +18,8 @@ use super::receiver::handle_request;
 use super::sender::{ImportReport, Sender, list_robot_streams};
 use crate::Node;
 
+/// Names the import of a node that has returned after it was declared lost.
+const RETURN_PURPOSE: &str = "returned";
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -30,6 +32,10 @@ impl ImportChannel for LocalChannel<'_> {
     async fn send_request(&self, request: ImportRequest) -> Result<ImportResponse, ImportError> {
         handle_request(self.node, &self.name, request).await
     }
+}
+
+fn format_import_name(purpose: &str, node: NodeId) -> String {
+    format!("{purpose}-{node}")
 }
 
 fn is_declared_lost(state: &ControlState, node: NodeId) -> bool {
@@ -46,7 +52,7 @@ async fn repeat_import(
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
         let node = node.upgrade()?;
-        let channel = LocalChannel { node: &node, name: format!("{purpose}-{}", node.id) };
+        let channel = LocalChannel { node: &node, name: format_import_name(purpose, node.id) };
         match import_own_disk(&channel, states, on_merged).await {
             Ok(report) if report.omissions.is_empty() => return Some(true),
             Ok(ImportReport { omissions, .. }) => {
@@ -150,16 +156,20 @@ async fn remove_originals(
 }
 
 /// Imports the own disk once for each import of lost replicas that awaits it.
+///
+/// A restart can interrupt that import after another disk has ended the wait. It is then repeated, since nothing else ends it.
 pub(crate) async fn watch_lost_replicas(node: Weak<Node>) -> Option<()> {
     let (id, mut states) = node.upgrade().map(|node| (node.id, node.control.subscribe()))?;
-    let mut handled_imports = BTreeSet::new();
+    let (mut handled_imports, own_name) = (BTreeSet::new(), format_import_name(RETURN_PURPOSE, id));
     loop {
         let list_imports = |state: &ControlState| {
-            let imports = state.imports.iter().filter(|(_, import)| import.awaits_node(id));
+            let imports = state.imports.iter().filter(|(name, import)| import.awaits_node(id) || *name == own_name);
             BTreeSet::from_iter(imports.map(|(name, import)| (name.to_owned(), import.started_at)))
         };
         let state = states.wait_for(|state| !list_imports(state).is_subset(&handled_imports)).await.ok()?.clone();
         handled_imports = list_imports(&state);
-        repeat_import(&node, "returned", &[], &|_| ()).await?;
+        repeat_import(&node, RETURN_PURPOSE, &[], &|_| ()).await?;
+        // A copy of the state that lacks the end of this import would start the next one.
+        let _ = node.upgrade()?.control.confirm_version().await;
     }
 }

@@ -169,7 +169,7 @@ async fn list_loss_annotations(node: &Node) -> Vec<Command> {
     let (state, mut commands) = (node.control.get_state(), Vec::new());
     let losses = state.findings.iter().filter(|record| {
         record.finding.kind == FindingKind::RecorderLoss
-            && record.annotations.iter().all(|it| it.text != OBSOLETE_LOSS_NOTE)
+            && record.annotations.iter().all(|annotation| annotation.text != OBSOLETE_LOSS_NOTE)
     });
     for record in Vec::from_iter(losses) {
         let Finding { robot, chain, sequences, .. } = record.finding;
@@ -181,7 +181,9 @@ async fn list_loss_annotations(node: &Node) -> Vec<Command> {
                     replicas.iter().map(|replica| replica.ranges.iter().map(|range| range.sequences).collect());
                 find_quorum_sequences(&Vec::from_iter(copies)).covers(sequences)
             }
-            None => robot.and_then(|robot| state.robots.get(robot)).is_some_and(|it| it.is_withdrawn_placeholder()),
+            None => robot
+                .and_then(|robot| state.robots.get(robot))
+                .is_some_and(|registered| registered.is_withdrawn_placeholder()),
         };
         let annotation =
             Annotation { author: "cbb".to_owned(), time: node.get_wall_time(), text: OBSOLETE_LOSS_NOTE.to_owned() };

@@ -17,7 +17,7 @@ use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse}
 use super::receiver::handle_transfer;
 use super::sender::{ImportReport, Sender, list_robot_streams};
 use crate::Node;
-use crate::audit::Act;
+use crate::audit::AuditedAction;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,8 +41,9 @@ impl AuditedSteps {
         if !steps.contains(&(caller, action)) {
             let name = node.control.get_state().nodes.get(caller).map(|caller| caller.name.clone());
             let (user, role) = ("cbb.recorder".to_owned(), Role::Administrator.as_str().to_owned());
-            let act = Act { user, role, action: action.to_owned(), site: None, details: json!({"node": name}) };
-            node.audit.record_act(act).await.map_err(|error| error.to_string())?;
+            let act =
+                AuditedAction { user, role, action: action.to_owned(), site: None, details: json!({"node": name}) };
+            node.audit.record_action(act).await.map_err(|error| error.to_string())?;
             steps.insert((caller, action));
         }
         Ok(())

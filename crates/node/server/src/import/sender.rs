@@ -35,9 +35,11 @@ impl ImportReport {
 pub(super) fn list_robot_streams(store: &Store, states: &[&ControlState]) -> Vec<StreamStatus> {
     let is_of_recorder = |key: &StreamKey| {
         let owner = states.iter().find_map(|state| state.robots.get_by_chain(&key.chain));
-        owner.or_else(|| states.iter().find_map(|state| state.robots.get(key.robot))).is_some_and(|it| it.is_recorder)
+        owner
+            .or_else(|| states.iter().find_map(|state| state.robots.get(key.robot)))
+            .is_some_and(|owner| owner.is_recorder)
     };
-    let mut streams = store.list_all_streams();
+    let mut streams = store.list_all_stored_streams();
     streams.retain(|stream| !stream.ranges.is_empty() && !is_of_recorder(&stream.key));
     streams.sort_unstable_by_key(|stream| stream.key);
     streams
@@ -83,7 +85,8 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             let robot = state.robots.get_by_chain(&stream.key.chain).or(state.robots.get(stream.key.robot));
             robots.extend(robot.map(|robot| robot.get_genesis_name().to_owned()));
         }
-        let (fleet, chains) = (states.first().map(|it| it.fleet.id), streams.iter().map(|it| it.key.chain).collect());
+        let (fleet, chains) =
+            (states.first().map(|state| state.fleet.id), streams.iter().map(|stream| stream.key.chain).collect());
         self.channel.send_request(ImportRequest::Begin { fleet, robots, chains }).await?;
         for state in states {
             let request = ImportRequest::Merge { state: Box::new(ControlState::clone(state)), owner };

@@ -3,49 +3,25 @@
 mod catch_up;
 mod probe;
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cbb_archive::{ArchiveError, EncryptedObjects};
+use cbb_archive::ArchiveError;
 use cbb_control_state::{Command, ControlState};
 use cbb_platform::WorkClass;
 use cbb_storage::{DamageKind, DamageReport};
-use parking_lot::Mutex;
 
-use super::lineage::{MarkerWriter, check_archive, describe_outage};
+use super::lineage::{check_archive, describe_outage};
 use super::state_copies::{ArchivedState, FORMAT_VERSION, KEPT_COPY_COUNT, PREFIX};
-pub(super) use super::state_copies::{list_copies, read_latest_copy};
 use crate::Node;
+
+pub(super) use super::state_copies::{list_copies, read_latest_copy};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A failed write may leave a damaged copy, so the pause grows with each one, up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The leader pauses after a large copy, so that it uploads no more than this on average.
 const MAX_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
-
-/// A node's writer of copies.
-#[derive(Default)]
-pub(crate) struct StateArchiver {
-    /// `None` without a shared archive.
-    pub objects: Option<Arc<EncryptedObjects>>,
-    write_lock: tokio::sync::Mutex<()>,
-    /// Why this node, as the leader, could not write the latest copy.
-    last_error: Mutex<Option<String>>,
-    pub markers: MarkerWriter,
-    /// Whether this node has finished with the states that its disk had before a restore.
-    pub has_recovered_superseded_states: AtomicBool,
-}
-
-impl StateArchiver {
-    pub fn new(objects: Option<EncryptedObjects>) -> Self {
-        Self { objects: objects.map(Arc::new), ..Self::default() }
-    }
-
-    pub fn get_last_error(&self) -> Option<String> {
-        self.last_error.lock().clone()
-    }
-}
 
 /// Answers the peers' probes, and catches up with a restore.
 pub(super) fn start(node: &Arc<Node>) {
@@ -68,7 +44,7 @@ async fn write_copy(node: &Node, min_version: u64) -> Result<usize, ArchiveError
     let _write_lock = archiver.write_lock.lock().await;
     node.history.archive.check_identity().await?;
     check_archive(node).await?;
-    // A copy of this state would replace those of the lost one.
+    // While a gap is open, a copy of this state would replace the archived copies of the lost state.
     if let Some(gap) = node.control.get_state().find_open_gap() {
         return Err(ArchiveError::ControlState(gap.describe()));
     }

@@ -224,7 +224,8 @@ impl Backup {
     /// Checks and decodes the contents of a backup file.
     pub fn decode(bytes: &[u8]) -> Result<Self, BackupError> {
         let mut headers = [HEADER, VERSION_2_HEADER, VERSION_1_HEADER].into_iter();
-        let (header, contents) = match headers.find_map(|it| Some((it, bytes.strip_prefix(it.as_bytes())?))) {
+        let (header, contents) = match headers.find_map(|header| Some((header, bytes.strip_prefix(header.as_bytes())?)))
+        {
             Some(parts) => parts,
             None if bytes.starts_with(HEADER_PREFIX.as_bytes()) => return Err(BackupError::UnsupportedVersion),
             None => return Err(BackupError::NotBackup),

@@ -39,7 +39,11 @@ pub(super) fn start(node: &Arc<Node>) {
         }
     });
     let (control, key) = (node.control.clone(), node.mesh.get_key().get_public_key());
-    node.tasks.spawn(finish_rotation(control, key));
+    node.tasks.spawn(finish_rotation(
+        control,
+        key,
+        node.platform.jobs.register("key_rotation", "the rotation of its key has failed"),
+    ));
     if !node.identity.get().other_key_seeds.is_empty() {
         node.tasks.spawn(announce_lost_key(Arc::downgrade(node)));
     }
@@ -96,16 +100,20 @@ async fn announce_lost_key(node: Weak<Node>) {
 }
 
 /// Makes `public_key`, with which the node started, its current key if it is only announced.
-async fn finish_rotation(control: Control, public_key: PublicKey) {
+async fn finish_rotation(control: Control, public_key: PublicKey, job: cbb_platform::JobHandle) {
     let node = control.get_node_id();
     let mut states = control.subscribe();
     let is_announced = |state: &Arc<cbb_control_state::ControlState>| {
         state.nodes.get(node).and_then(|node| node.next_key.as_ref()).is_some_and(|key| key.public_key == public_key)
     };
     while states.wait_for(is_announced).await.is_ok() {
-        if let Err(error) = control.propose(Command::RotateNodeKey { node, public_key }).await {
+        if let Err(error) = job.run(control.propose(Command::RotateNodeKey { node, public_key })).await {
             tracing::warn!(%error, "cannot finish the rotation of the node's key");
             tokio::time::sleep(PROPAGATION_DELAY).await;
+            // A proposal can take effect after its timeout.
+            if !is_announced(&control.get_state()) {
+                job.clear_failure();
+            }
         }
     }
 }

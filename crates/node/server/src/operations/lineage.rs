@@ -2,7 +2,7 @@
 //!
 //! A marker is the immutable object `positions/VERSION-ERA-NODE`. Each history writes its own, so none can hide another's.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -29,22 +29,6 @@ const MARKER_TIMEOUT: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// For how long scheduled retention waits for the robots to reconnect after a start without an archive.
 const ROBOT_REPORT_PERIOD: Duration = Duration::from_secs(10);
-
-/// A node's writer of markers.
-#[derive(Default)]
-pub(crate) struct MarkerWriter {
-    /// Lets the changes that wait share one write.
-    write_lock: tokio::sync::Mutex<()>,
-    written_version: AtomicU64,
-    has_compared: AtomicBool,
-}
-
-impl MarkerWriter {
-    /// Whether this node has compared its state with the archive since its start.
-    pub fn has_compared(&self) -> bool {
-        self.has_compared.load(Ordering::Relaxed)
-    }
-}
 
 pub(super) fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {
     ArchiveError::ControlState(error.to_string())
@@ -204,12 +188,16 @@ async fn replace_markers(node: &Node, objects: &EncryptedObjects) -> Result<(), 
 /// While this node is the leader, writes a marker after each change and while robots record.
 async fn record_progress(node: Weak<Node>) {
     let (mut marked_progress, mut marked_at) = (None, None::<Instant>);
+    let register =
+        |node: Arc<Node>| node.platform.jobs.register("lineage", "writing markers to the archive has failed");
+    let Some(job) = node.upgrade().map(register) else { return };
     loop {
         sleep(2 * RETRY_INTERVAL).await;
         let Some(node) = node.upgrade() else { return };
         let Some(objects) = &node.history.state_archiver.objects else { return };
         let state = node.control.get_state();
         if !node.control.is_leader() || state.archive_id.is_none() {
+            job.clear_failure();
             continue;
         }
         let (change_version, segment_time) = (state.lineage.get_change_version(), state.get_position().segment_time);
@@ -218,7 +206,7 @@ async fn record_progress(node: Weak<Node>) {
                 || (time != segment_time && marked_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL))
         });
         if is_due {
-            match replace_markers(&node, objects).await {
+            match job.run(replace_markers(&node, objects)).await {
                 Ok(()) => (marked_progress, marked_at) = (Some((change_version, segment_time)), Some(Instant::now())),
                 Err(error) => tracing::debug!(%error, "cannot write a marker"),
             }
@@ -245,7 +233,7 @@ pub async fn check_lineage(node: &Node) -> Result<(), String> {
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
     if !node.control.wait_for_checked_era().await {
         let cause =
-            check_archive(node).await.err().map_or_else(|| "the check has not ended".into(), |it| it.to_string());
+            check_archive(node).await.err().map_or_else(|| "the check has not ended".into(), |error| error.to_string());
         return Err(format!(
             "no node has read the archive since a majority started, so the cluster cannot rule out a rollback: {cause}"
         ));

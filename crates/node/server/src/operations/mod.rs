@@ -28,7 +28,8 @@ pub(crate) fn start(node: &Arc<Node>) {
     if node.history.archive.is_shared() {
         node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));
     }
-    node.tasks.spawn(load_measurement::report_loads(node.control.clone(), node.store.clone(), node.replica.clone()));
+    let (clock, control, store) = (node.platform.clock.clone(), node.control.clone(), node.store.clone());
+    node.tasks.spawn(load_measurement::report_loads(clock, control, store, node.replica.clone()));
 }
 
 /// Serves `R` for as long as `node` exists. The mesh must not keep the node alive.

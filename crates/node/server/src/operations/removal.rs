@@ -53,9 +53,9 @@ async fn check_latest_copy(node: &Node, checked_number: u64) -> Result<u64, Arch
     let mut copies = list_copies(objects).await?;
     copies.retain(|(number, _)| *number > checked_number);
     if let (Some(copy), _) = read_latest_copy(objects, &copies).await?
-        && copy.state.nodes.get(node.id).is_some_and(|it| it.status == NodeStatus::Removed)
+        && copy.state.nodes.get(node.id).is_some_and(|node| node.status == NodeStatus::Removed)
     {
-        node.mesh.note_removal();
+        node.mesh.record_removal();
     }
     Ok(copies.last().map_or(checked_number, |(number, _)| *number))
 }

@@ -8,7 +8,7 @@ use crate::audit::ArchivedLengths;
 
 /// A copy is `control/NUMBER-VERSION-NODE`. Nodes write concurrently, and no two may write one path.
 pub(super) const PREFIX: &str = "control";
-/// The format version of a copy, which is that of its control state.
+/// The format version of a copy, which equals the version of the control state in the copy.
 pub(super) const FORMAT_VERSION: u8 = 3;
 /// The earlier copies that stay, in case the latest is damaged.
 pub(super) const KEPT_COPY_COUNT: usize = 2;

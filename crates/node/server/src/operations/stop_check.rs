@@ -56,7 +56,8 @@ pub async fn list_stop_blockers(node: &Node, state: &ControlState, target: NodeI
     reasons.extend(describe_voter_blocker(state, &health, &voters, target));
     let replica_sets = state.shards.iter_node(target).flat_map(|shard| shard.previous.iter().chain([&shard.replicas]));
     let mut links = BTreeSet::new();
-    for group in replica_sets.map(|replicas| &replicas[..]).chain([&voters[..]]).filter(|it| it.contains(&target)) {
+    for group in replica_sets.map(|replicas| &replicas[..]).chain([&voters[..]]).filter(|nodes| nodes.contains(&target))
+    {
         let remaining = || group.iter().copied().filter(|member| health.contains_key(member));
         links
             .extend(remaining().flat_map(|from| remaining().map(move |to| (from, to))).filter(|(from, to)| from != to));

@@ -17,20 +17,15 @@ use crate::Node;
 use crate::finding_scope::contains_finding;
 use crate::findings::format_finding_kind;
 use crate::history::find_retention_pause;
+use crate::node_state::uploads::{STALL_TIMEOUT, UploadStatus};
 
 /// Longer than a node waits for a paused peer while it counts missing copies.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_LISTED_OFFLINE_ROBOTS: usize = 10;
+const MAX_LISTED_ROBOTS: usize = 10;
 const REQUIRED_DOMAIN_COUNT: usize = 3;
 /// One or two machines that are switched off are no outage.
 const MIN_OFFLINE_ROBOTS_OF_OUTAGE: usize = 3;
 const LOW_DAYS_UNTIL_FULL: f64 = 7.0;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Backlog {
-    bytes: u64,
-    events: u64,
-}
 
 #[derive(Serialize, Deserialize)]
 struct GetStatus;
@@ -39,7 +34,7 @@ impl Rpc for GetStatus {
     const METHOD: &'static str = "status.get";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// The node's status and its connected robots, or `None` while it stops.
-    type Response = Option<(NodeStatus, Vec<(RobotId, Backlog)>)>;
+    type Response = Option<(NodeStatus, Vec<(RobotId, UploadStatus)>)>;
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
@@ -49,31 +44,52 @@ pub(super) fn register_handler(node: &Arc<Node>) {
         async move {
             let node = node?;
             let missing_copies = Some(count_missing_copies(&node).await);
-            let robots = node.replica.get_status().connected_robots.into_iter();
-            let robots = robots
-                .map(|robot| (robot.robot, Backlog { bytes: robot.backlog_bytes, events: robot.backlog_entries }));
-            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, robots.collect()))
+            let robots = node.samples.robot_progress.sample_uploads(&node.replica, &node.store);
+            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, robots))
         }
     });
 }
 
-fn summarize_site(state: &ControlState, site: &Site, backlogs: &BTreeMap<RobotId, Backlog>) -> SiteStatus {
+fn summarize_site(state: &ControlState, site: &Site, uploads: &BTreeMap<RobotId, UploadStatus>) -> SiteStatus {
     let mut status = SiteStatus { name: site.name.clone(), ..Default::default() };
-    let robots = state.robots.iter_site(site.id);
+    let (robots, mut latencies) = (state.robots.iter_site(site.id), Vec::new());
     for robot in robots.filter(|robot| robot.get_site() == Some(site.id) && robot.retired_at.is_none()) {
+        if state.get_suspension(robot.id).is_some() && !uploads.contains_key(&robot.id) {
+            continue;
+        }
         status.robot_count += 1;
-        if let Some(backlog) = backlogs.get(&robot.id) {
+        if let Some(upload @ UploadStatus { backlog, .. }) = uploads.get(&robot.id) {
             // A robot declares its backlog itself, so the value may be absurd.
             status.backlog_bytes = status.backlog_bytes.saturating_add(backlog.bytes);
             status.backlog_events = status.backlog_events.saturating_add(backlog.events);
+            latencies.extend(upload.get_latency());
+            status.stalled_robot_count += usize::from(upload.is_stalled());
+            if upload.is_stalled() && status.stalled_robots.len() < MAX_LISTED_ROBOTS {
+                status.stalled_robots.push(robot.name.clone());
+            }
         } else {
             status.offline_robot_count += 1;
-            if status.offline_robots.len() < MAX_LISTED_OFFLINE_ROBOTS {
+            if status.offline_robots.len() < MAX_LISTED_ROBOTS {
                 status.offline_robots.push(robot.name.clone());
             }
         }
     }
+    latencies.sort_unstable();
+    status.median_acknowledgement_seconds = latencies.get(latencies.len() / 2).map(Duration::as_secs_f64);
+    status.max_acknowledgement_seconds = latencies.last().map(Duration::as_secs_f64);
     status
+}
+
+fn describe_stalled_robots(site: &SiteStatus) -> Option<String> {
+    let SiteStatus { name, stalled_robot_count, stalled_robots, .. } = site;
+    let ellipsis = if stalled_robots.len() < *stalled_robot_count { ", ..." } else { "" };
+    (*stalled_robot_count > 0).then(|| {
+        format!(
+            "{stalled_robot_count} connected robot(s) of site {name} have saved nothing for over {} s: {}{ellipsis}",
+            STALL_TIMEOUT.as_secs(),
+            stalled_robots.join(", ")
+        )
+    })
 }
 
 fn count_findings(state: &ControlState, scope: &SiteScope) -> BTreeMap<String, u64> {
@@ -109,6 +125,7 @@ fn describe_shared_domains(state: &ControlState) -> Option<String> {
 
 fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) -> Vec<String> {
     let mut problems = list_robot_outages(sites);
+    problems.extend(sites.iter().filter_map(describe_stalled_robots));
     problems.extend(node.control.get_state().find_open_gap().map(|gap| gap.describe()));
     problems.extend(crate::import::describe_pending_imports(&node.control.get_state()));
     let domain_count = BTreeSet::from_iter(members.iter().map(|member| &member.failure_domain)).len();
@@ -138,14 +155,12 @@ fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) ->
 pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterStatus {
     let state = node.control.get_state();
     let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &GetStatus, STATUS_TIMEOUT));
-    let mut backlogs = BTreeMap::<RobotId, Backlog>::new();
+    let mut uploads = BTreeMap::<RobotId, UploadStatus>::new();
     let mut nodes = Vec::new();
     for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
         let (details, robots) = response.ok().flatten().unzip();
-        // A robot has connections to several nodes, and declares its backlog on one or more.
-        for (robot, backlog) in robots.unwrap_or_default() {
-            let known = backlogs.entry(robot).or_default();
-            *known = backlog.max(*known);
+        for (robot, upload) in robots.unwrap_or_default() {
+            uploads.entry(robot).or_default().merge(upload);
         }
         nodes.push(MemberStatus {
             id: member.id.0,
@@ -158,14 +173,15 @@ pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterSt
     }
     let details = || nodes.iter().filter_map(|member| member.details.as_ref());
     let missing_copies = || details().filter_map(|details| details.missing_copies);
-    let backlog_bytes: f64 = backlogs.values().map(|backlog| backlog.bytes as f64).sum();
+    let backlog_bytes: f64 = uploads.values().map(|upload| upload.backlog.bytes as f64).sum();
     let backlog_rate: f64 = details().map(|details| details.backlog_bytes_per_second).sum();
     let sites = state.sites.iter().filter(|site| scope.contains(&site.name));
-    let sites: Vec<_> = sites.map(|site| summarize_site(&state, site, &backlogs)).collect();
+    let sites: Vec<_> = sites.map(|site| summarize_site(&state, site, &uploads)).collect();
     let checkpoint_time = state.transparency.rounds.get_latest().map(|round| round.time_ns);
+    let case_problems = cbb_cases::policy::list_problems(&state, scope, node.get_wall_time());
     ClusterStatus {
         fleet: state.fleet.name.clone(),
-        problems: list_problems(node, &nodes, &sites),
+        problems: [list_problems(node, &nodes, &sites), case_problems].concat(),
         sites,
         live_events_per_second: details().map(|details| details.live_events_per_second).sum(),
         missing_copies: MissingCopies {

@@ -10,7 +10,6 @@ use std::sync::Arc;
 pub use cluster::collect_cluster_status;
 pub use node::{collect_node_status, count_missing_copies};
 pub use robots::collect_robot_statuses;
-pub(crate) use samples::Samples;
 
 use crate::Node;
 

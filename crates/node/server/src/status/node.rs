@@ -23,7 +23,6 @@ pub fn collect_node_status(node: &Node) -> NodeStatus {
     let conditions = [
         (store.health == DiskHealth::Full, "its disk is full, so it refuses ingest"),
         (store.health == DiskHealth::Failed, "a write to its disk has failed; replace the disk"),
-        (archive.last_error.is_some(), "archiving or retention fails, so its disk is not freed; read its log"),
         (control.is_disk_failing, "it cannot write the control state; its disk is full, fails or hangs"),
         (control.stop_reason.is_some(), "its control plane has stopped; read its log, and restart it"),
         (control.is_diverged, "its control state has changes that the voters lack, so they were rolled back"),
@@ -35,7 +34,8 @@ pub fn collect_node_status(node: &Node) -> NodeStatus {
     let problems = (conditions.iter().filter(|(holds, _)| *holds).map(|(_, text)| (*text).to_owned()))
         .chain(archive_problem)
         .chain(state_archive_error.map(|error| format!("a restore would lose the latest changes: {error}")))
-        .chain(node.transparency.list_attestation_failures());
+        .chain(node.transparency.list_attestation_failures())
+        .chain(node.platform.jobs.list_problems().into_iter().map(|problem| problem.description));
     let (samples, stats) = (&node.samples, node.replica.get_stats());
     let growth_bytes_per_day = samples.stored_bytes.compute_rate(store.stored_bytes) * SECONDS_PER_DAY;
     let stitching = node.stitcher.get_status();

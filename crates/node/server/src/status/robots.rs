@@ -54,7 +54,9 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 
 async fn view_robots(node: &Node, robots: Vec<RobotId>) -> Result<Vec<RobotView>, StoreError> {
     let connected = node.replica.get_status().connected_robots.into_iter();
-    let backlogs: BTreeMap<_, _> = connected.map(|it| (it.robot, (it.backlog_entries, it.backlog_bytes))).collect();
+    let backlogs: BTreeMap<_, _> = connected
+        .map(|connection| (connection.robot, (connection.backlog_entries, connection.backlog_bytes)))
+        .collect();
     let mut views = Vec::new();
     for robot in robots {
         views.push(RobotView { last_seal: find_last_seal(node, robot).await?, backlog: backlogs.get(&robot).copied() });
@@ -70,8 +72,9 @@ async fn find_last_seal(node: &Node, robot: RobotId) -> Result<Option<LastSeal>,
             let estimate = summary.time_estimate.map(|interval| interval.earliest.midpoint(interval.latest));
             LastSeal {
                 time: estimate.map_or(summary.received_at, |time| time.min(summary.received_at)),
-                clock_error_bounds_ns: (summary.time_estimate)
-                    .map(|it| [it.latest, it.earliest].map(|time| summary.last.wall_time.saturating_sub(time))),
+                clock_error_bounds_ns: (summary.time_estimate).map(|estimate| {
+                    [estimate.latest, estimate.earliest].map(|time| summary.last.wall_time.saturating_sub(time))
+                }),
             }
         }));
     }
@@ -121,8 +124,9 @@ fn merge_views(
 ) -> RobotStatus {
     let backlog = views.values().filter_map(|view| view.backlog).max();
     let last_seal = views.values().filter_map(|view| view.last_seal).max();
-    let bounds_ms =
-        last_seal.and_then(|seal| seal.clock_error_bounds_ns).map(|bounds| bounds.map(|it| it as f64 / 1e6));
+    let bounds_ms = last_seal
+        .and_then(|seal| seal.clock_error_bounds_ns)
+        .map(|bounds| bounds.map(|bound_ns| bound_ns as f64 / 1e6));
     let get_name = |id: NodeId| state.nodes.get(id).map_or_else(|| id.to_string(), |node| node.name.clone());
     let unavailable_replicas =
         Vec::from_iter(list_replicas(state, robot).filter(|id| !views.contains_key(id)).map(get_name));
@@ -144,7 +148,7 @@ fn merge_views(
         finding_count: state
             .findings
             .iter_robot(robot.id)
-            .filter(|it| contains_finding(scope, state, &it.finding))
+            .filter(|robot| contains_finding(scope, state, &robot.finding))
             .count(),
     }
 }

@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
 
-use super::object::ExtentId;
-use super::{ColdError, Extent, ImportBatch};
+use super::ImportBatch;
 use crate::branching::{Agreement, InteriorComparisons, choose_branch, compare_expired, compute_hashes, get_end_hash};
-use crate::index::{Entry, Node, Search};
+use crate::extents::object::{Extent, ExtentId};
+use crate::extents::tier::ColdError;
+use crate::index::Entry;
 use crate::ranges::{Branch, Layer, StreamRanges};
 use crate::reader::Reader;
+use crate::search::{Node, Search};
 use crate::{Store, StoreError};
 
 /// Earlier releases could mix two branches in one rewrite and declare both as replaced. So a replaced
@@ -64,7 +66,9 @@ impl Branches<'_> {
         }
         let node = node.clone();
         match self.reader.disk.run_read(move |disk| disk.read_block::<StoredRecord>(&node)).await {
-            Ok(records) => Ok(records.into_iter().find(|it| it.get_summary().range.sequences.contains(sequence))),
+            Ok(records) => {
+                Ok(records.into_iter().find(|record| record.get_summary().range.sequences.contains(sequence)))
+            }
             Err(error) => error.into_reason().map(|_| None),
         }
     }
@@ -85,9 +89,9 @@ impl Branches<'_> {
         let agreement = records.and_then(|(left, right)| compare_expired(&left, &right)).unwrap_or(Agreement::Unknown);
         // Its end has expired, but retention has kept other entries of the inner extent.
         let has_kept_entries = nodes.iter().all(|node| node.get_layer().is_some_and(|layer| layer.generation > 0))
-            && nodes.map(Node::get_summary).iter().any(|it| {
-                it.range.sequences.last == sequence
-                    && (it.payload_bytes > 0 || it.flags.intersects(SummaryFlags::RETAINED))
+            && nodes.map(Node::get_summary).iter().any(|other| {
+                other.range.sequences.last == sequence
+                    && (other.payload_bytes > 0 || other.flags.intersects(SummaryFlags::RETAINED))
             });
         Ok(if has_kept_entries { agreement.max(Agreement::Unknown) } else { agreement })
     }
@@ -143,13 +147,15 @@ pub(super) async fn assign_branches(
         search.reads_extents = false;
         let visible = search.collect(SequenceRange::ALL, |_| true)?;
         search.includes_obsolete = true;
-        let cold = search.collect(SequenceRange::ALL, |node| node.get_layer().is_none_or(|it| it.generation > 0))?;
+        let cold =
+            search.collect(SequenceRange::ALL, |node| node.get_layer().is_none_or(|layer| layer.generation > 0))?;
         Ok((visible, Vec::from_iter(cold.iter().filter_map(Node::get_entry).cloned()), search.snapshot.is_forked))
     };
     let (visible, indexed, is_forked) = reader.search(&stream, collect).await?;
     let mut branches = Branches { reader, nodes: Vec::new(), held: StreamRanges::default() };
     // Each has whether it is indexed.
-    let mut extents = BTreeMap::from_iter(candidates.iter().map(|it| (get_extent_id(it), (it.clone(), false))));
+    let mut extents =
+        BTreeMap::from_iter(candidates.iter().map(|candidate| (get_extent_id(candidate), (candidate.clone(), false))));
     let mut branches_by_hash = BTreeMap::new();
     for node in visible {
         match node.get_entry().filter(|entry| entry.object.is_some()) {
@@ -158,7 +164,8 @@ pub(super) async fn assign_branches(
                 extents.insert(get_extent_id(entry), (entry.clone(), true));
             }
             None => {
-                branches_by_hash.extend(node.get_layer().map(|it| (node.get_summary().range.last_hash, it.branch)));
+                branches_by_hash
+                    .extend(node.get_layer().map(|layer| (node.get_summary().range.last_hash, layer.branch)));
                 branches.push_node(node);
             }
         }
@@ -172,8 +179,10 @@ pub(super) async fn assign_branches(
     for (id, (entry, is_indexed)) in extents {
         let (layer, range, is_replaced) = (get_layer(&entry), entry.summary.range, replaced.contains(&id));
         let node = Node::Stored(Arc::new([entry.clone()]), 0);
-        let is_covered =
-            assignment.ranges.list_sequences(|it| it.generation > layer.generation).covers(range.sequences);
+        let is_covered = assignment
+            .ranges
+            .list_sequences(|other_layer| other_layer.generation > layer.generation)
+            .covers(range.sequences);
         if is_replaced || is_covered {
             let is_missing = !tier.has_object(entry.object.as_ref().expect("an extent has an object")).await?;
             let comparison_count = if is_forked && !is_missing { FORK_COMPARISON_COUNT } else { 1 };
@@ -210,7 +219,9 @@ pub(super) async fn assign_branches(
     }
     let is_removed = |entry: &Entry| !unchanged.contains(&(get_extent_id(entry), get_layer(entry).branch));
     let removed = Vec::from_iter(indexed.into_iter().filter(is_removed));
-    if has_moved_extent || removed.iter().any(|it| !assignment.ranges.supersedes(get_layer(it), it.get_sequences())) {
+    if has_moved_extent
+        || removed.iter().any(|entry| !assignment.ranges.supersedes(get_layer(entry), entry.get_sequences()))
+    {
         assignment.removed = removed;
     }
     Ok(assignment)

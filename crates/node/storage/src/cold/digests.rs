@@ -1,11 +1,11 @@
 //! The token digests of cold blocks: for each block a CRC-32C and 4 bytes per entry.
 //!
 //! An extent's digests are adjacent, so one small read checks the citations of a robot, for which
-//! the blocks would be 40 times as much (`journal/archive.md`).
+//! the blocks would be 40 times as much (`journal/decisions/archive.md`).
 
 use cbb_format::{SequenceRange, StreamKey};
 
-use crate::index::{Node, Search};
+use crate::search::{Node, Search};
 use crate::{Store, StoreError};
 
 impl Store {

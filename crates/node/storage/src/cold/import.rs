@@ -3,18 +3,20 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_format::{RobotId, StreamKey};
+use cbb_format::StreamKey;
 use futures::{StreamExt, stream};
 
+use super::ImportCheckpoint;
 use super::assignment::{Assignment, assign_branches};
-use super::{Extent, ExtentId, ImportCheckpoint};
 use crate::branching::{Candidate, decide_branch};
+use crate::cold::import_batch::ImportBatch;
 use crate::directory::{FileId, FileKind};
 use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::index::{Entry, Node, Search, read_all_entries};
+use crate::index::{Entry, read_all_entries};
 use crate::ranges::StreamRanges;
 use crate::reader::{IMPORT_SCOPE, MAX_ATTEMPTS, Reader, describe_exhausted_attempts};
+use crate::search::{Node, Search};
 use crate::table::TableWriter;
 use crate::tables::{CatalogUpdate, Tables};
 use crate::{Priority, StoreError};
@@ -22,19 +24,6 @@ use crate::{Priority, StoreError};
 const MAX_CONCURRENT_STREAMS: usize = 16;
 /// An import absorbs a smaller index, so the number of files follows the bytes and not the imports.
 const MIN_EXTENT_INDEX_BYTES: u64 = 4 << 20;
-
-/// What one import applies.
-#[derive(Debug, Default)]
-pub struct ImportBatch {
-    /// Verified extents.
-    pub extents: Vec<Extent>,
-    /// The extents that the catalogue declares as replaced.
-    pub replaced: BTreeSet<ExtentId>,
-    /// Indexed extents of `checked_robots` that are destroyed, and leave the index.
-    pub lost: BTreeSet<ExtentId>,
-    /// The robots whose indexed extents are compared with each other and with `replaced`.
-    pub checked_robots: Vec<RobotId>,
-}
 
 /// What importing the extents of one stream changes.
 #[derive(Default)]

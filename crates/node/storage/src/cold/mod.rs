@@ -6,28 +6,26 @@
 //! garbage. The `cbb-archive` crate encodes the blocks, and decides what is written and when.
 
 mod assignment;
-mod chunks;
 mod digests;
-mod hot_copies;
 mod import;
-mod object;
-mod read;
-mod tier;
+mod import_batch;
 
 use std::sync::Weak;
 
-use cbb_format::{RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp};
-pub use chunks::Chunks;
-pub(crate) use hot_copies::{HotCopy, list_hot_copies};
-pub use import::ImportBatch;
-pub use object::{ColdBlock, Extent, ExtentId, ObjectBuilder};
-pub(crate) use read::ColdReader;
-pub use tier::{ColdError, ColdTier, ImportCheckpoint, ObjectName};
+use cbb_format::{RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, Timestamp};
 
-use crate::index::{Node, Order, Search};
 use crate::ranges::Layer;
 use crate::reader::Reader;
+use crate::search::{Node, Order, Search};
 use crate::{DamageReport, RecordPage, Store, StoreError};
+
+pub use crate::extents::chunks::Chunks;
+pub use crate::extents::object::{ColdBlock, Extent, ExtentId, ObjectBuilder};
+pub use crate::extents::tier::{ColdError, ColdTier};
+pub use crate::object_name::ObjectName;
+pub use import_batch::{ImportBatch, ImportCheckpoint};
+
+const FIRST_IMPORT_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
 
 impl Reader {
     /// As [`Store::get_archived_sequences`].
@@ -40,7 +38,7 @@ impl Reader {
             .manifest
             .streams
             .get(stream)
-            .map(|it| it.list_sequences(|layer| layer.generation > 0))
+            .map(|stream| stream.list_sequences(|layer| layer.generation > 0))
             .unwrap_or_default()
     }
 
@@ -52,6 +50,14 @@ impl Reader {
 }
 
 impl Store {
+    /// Imports the new entries of a shared archive's catalogue. If every disk is old, no peer knows of them.
+    pub async fn import_shared_catalog(&self) -> Result<(), StoreError> {
+        match self.reader.cold.get_tier() {
+            Ok(tier) if tier.is_shared() => tier.import_catalog(&[]).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Connects the cold tier. Only the first call has an effect.
     pub fn attach_cold_tier(&self, tier: Weak<dyn ColdTier>) {
         let _ = self.reader.cold.tier.set(tier);
@@ -71,7 +77,7 @@ impl Store {
         let mut held = self.get_ranges(&extent.summary.stream).into_iter();
         held.any(|range| {
             (range.sequences.intersect(&sequences))
-                .is_some_and(|part| !indexed.is_some_and(|it| it.covers_all_branches(extent.generation, part)))
+                .is_some_and(|part| !indexed.is_some_and(|ranges| ranges.covers_all_branches(extent.generation, part)))
         })
     }
 
@@ -95,8 +101,20 @@ impl Store {
             };
             archived.iter().filter(is_lacking).map(|(stream, _)| stream.robot).collect()
         };
-        if tier.needs_first_import() || !list_lacking_robots().is_empty() {
+        if !list_lacking_robots().is_empty() {
             tier.import_catalog(&[]).await?;
+        } else if tier.needs_first_import() {
+            // The import can start before the adoption of a hung store has failed, which makes it needless.
+            let wait_until_needless = async {
+                while tier.needs_first_import() {
+                    tokio::time::sleep(FIRST_IMPORT_CHECK_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = tier.import_catalog(&[]) => result?,
+                () = wait_until_needless => {}
+            }
         }
         match list_lacking_robots() {
             robots if robots.is_empty() => Ok(()),
@@ -181,6 +199,25 @@ impl Store {
             Ok(ranges)
         };
         self.reader.search(stream, list).await
+    }
+
+    /// Returns the first hot block of `branch` among `sequences` that was received after `time`.
+    pub async fn find_hot_block_after(
+        &self,
+        stream: &StreamKey,
+        branch: u32,
+        sequences: SequenceRange,
+        time: Timestamp,
+    ) -> Result<Option<Summary>, StoreError> {
+        let find = move |search: &mut Search<'_>| {
+            search.reads_extents = false;
+            let is_later = |node: &Node| {
+                node.get_summary().received_at > time
+                    && node.get_layer().is_none_or(|layer| layer == Layer::original(branch))
+            };
+            Ok(search.find(sequences, Order::Ascending, is_later)?.map(|node| node.get_summary().clone()))
+        };
+        self.reader.search(stream, find).await
     }
 
     /// Like [`Store::read_records`], for one branch of [`Store::list_extents`] or [`Store::list_hot_ranges`].

@@ -7,8 +7,8 @@ use cbb_format::{SequenceRange, Summary, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
-use crate::cold::ObjectName;
 use crate::directory::{FileId, Location};
+use crate::object_name::ObjectName;
 use crate::ranges::Layer;
 
 /// The children of one entry, or the roots of one index file.
@@ -164,5 +164,18 @@ impl Entry {
             Target::Extent { owner, .. } => Some(owner),
             Target::ColdPage { .. } | Target::ColdBlock { .. } => None,
         }
+    }
+}
+
+/// Identifies the children of an entry. Cold children inherit its layer, which an import can change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct PageKey {
+    pub location: Location,
+    layer: Option<Layer>,
+}
+
+impl PageKey {
+    pub fn new(parent: &Entry) -> Self {
+        Self { location: parent.location, layer: parent.get_layer() }
     }
 }

@@ -5,8 +5,6 @@
 
 mod entry;
 mod file;
-mod search;
 
-pub(crate) use entry::{Entry, Page, Target, TimeBounds};
+pub(crate) use entry::{Entry, Page, PageKey, Target, TimeBounds};
 pub(crate) use file::{IndexFile, append_tree, decode_page, read_all_entries, read_index, read_page, write_index};
-pub(crate) use search::{Interrupt, Node, Order, PageKey, PinnedPages, Search, Snapshot};

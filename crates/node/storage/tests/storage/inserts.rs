@@ -15,6 +15,19 @@ fn get_fork_sequence(outcome: InsertOutcome) -> Option<u64> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repair_joins_no_records_whose_receipts_span_more_than_the_age_of_a_log() {
+    let (store, chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 6));
+    let records = chain.build_records(1).into_iter().zip([0, 20, 40, 60, 80, 3600]).map(|(record, seconds)| {
+        let received_at = chain.time + seconds * cbb_format::NANOSECONDS_PER_SECOND;
+        let summary = cbb_format::Summary { received_at, ..record.get_summary().clone() };
+        record.replace_summary(summary)
+    });
+    store.insert(records.collect(), Priority::Bulk).await.unwrap();
+    let blocks = store.find_blocks(&chain.stream, SequenceRange::ALL, |_| true).await.unwrap();
+    assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.range.sequences.first)), [0, 2, 4, 5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn coalesces_ranges_when_a_hole_is_filled() {
     let (store, chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 30));
     insert_one(&store, chain.build_record(20, 29), Priority::Live).await;
@@ -244,7 +257,9 @@ async fn fork_whose_branches_share_no_sequence_is_found_also_after_a_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn reordering_between_two_records_is_found_in_either_order_of_arrival() {
-    for (is_reordered, priority) in [false, true].into_iter().flat_map(|it| PRIORITIES.map(|priority| (it, priority))) {
+    for (is_reordered, priority) in
+        [false, true].into_iter().flat_map(|flag| PRIORITIES.map(|priority| (flag, priority)))
+    {
         let mut chain = TestChain::generate(1, 10);
         chain.time = if is_reordered { chain.get_time(2) } else { chain.time };
         chain.extend_to(20);

@@ -125,7 +125,10 @@ async fn recycled_logs_keep_no_record_of_a_removed_robot() {
     let count_stored_records = || {
         let paths = ["log", "data"].into_iter().flat_map(|extension| list_files(&disk, extension));
         let bytes = Vec::from_iter(paths.flat_map(|(path, _)| disk.read_file(&path).unwrap()));
-        records.iter().filter(|record| bytes.windows(record.segment.len()).any(|it| it == record.segment)).count()
+        records
+            .iter()
+            .filter(|record| bytes.windows(record.segment.len()).any(|window| window == record.segment))
+            .count()
     };
     assert!(count_stored_records() > 0);
     // Each of these short logs overwrites only the start of the long one.

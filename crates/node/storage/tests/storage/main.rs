@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod disk_faults;
+mod duplicates;
 mod inserts;
 mod kept_logs;
 mod reads;

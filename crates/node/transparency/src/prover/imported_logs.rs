@@ -11,10 +11,10 @@ use cbb_merkle::{LogProofs, ShardProof};
 
 use super::{Assembler, ProofRequest, ProveShard, ShardRanges};
 use crate::LogError;
-use crate::context::Context;
 use crate::log_reader::LogReader;
+use crate::log_service::LogService;
 
-impl Context {
+impl LogService {
     /// Adds the cosigned leaves of each imported log of `state` to `proofs`. A bundle is valid without them.
     pub(super) async fn add_imported_proofs(
         &self,

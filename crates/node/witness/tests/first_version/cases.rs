@@ -251,7 +251,7 @@ impl Suite {
         let (honest, mut log) = (self.read_vector("witnessed"), self.start_log());
         let leaves = Vec::from_iter(honest.list_leaves().into_iter().filter(|leaf| leaf.chain == chain));
         let is_unused =
-            |sequence: &u64| leaves.iter().all(|it| !(it.first_sequence..=it.last_sequence).contains(sequence));
+            |sequence: &u64| leaves.iter().all(|leaf| !(leaf.first_sequence..=leaf.last_sequence).contains(sequence));
         let (sequence, time_ns) = ((0..).find(is_unused).unwrap(), honest.0.evidence.header.selection.to + 2 * SECOND);
         let (first_sequence, last_sequence, first_received_ns, last_received_ns) =
             (sequence, sequence, time_ns, time_ns);
@@ -303,7 +303,7 @@ impl Suite {
         let (uploaded, mut log) = (self.read_vector("resigned-as-late-upload"), self.start_log());
         let time_ns = honest.0.manifest.export.exported_at;
         let (prompt, late): (Vec<_>, Vec<_>) =
-            uploaded.list_leaves().iter().partition(|it| it.last_received_ns <= time_ns);
+            uploaded.list_leaves().iter().partition(|leaf| leaf.last_received_ns <= time_ns);
         let mut indexes = vec![log.append_tree(&prompt), log.append_roster(uploaded.get_roster())];
         log.give_entries();
         log.advance_clock(DAY_S);
@@ -337,7 +337,8 @@ impl Suite {
 
         let (mut leaves, mut log) = (honest.list_leaves(), self.start_log());
         let tug_chain = honest.clone().find_robot("tug").record.chains[0].id.0;
-        let last_leaf = leaves.iter_mut().filter(|it| it.chain == tug_chain).max_by_key(|it| it.last_sequence).unwrap();
+        let last_leaf =
+            leaves.iter_mut().filter(|leaf| leaf.chain == tug_chain).max_by_key(|leaf| leaf.last_sequence).unwrap();
         last_leaf.last_sequence += 1;
         log.append_tree(&leaves);
         let title =

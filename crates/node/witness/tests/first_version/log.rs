@@ -195,7 +195,12 @@ impl TestLog {
                 _ => unreachable!("the log has only trees and rosters"),
             }
             proofs.checkpoints.push(checkpoint);
-            proofs.statements.extend(self.statements.iter().filter(|it| it.0 == log_index).map(|it| it.1.clone()));
+            proofs.statements.extend(
+                self.statements
+                    .iter()
+                    .filter(|statement| statement.0 == log_index)
+                    .map(|statement| statement.1.clone()),
+            );
         }
         proofs.statements.extend(self.baseline.clone());
         proofs

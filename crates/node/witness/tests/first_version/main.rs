@@ -33,7 +33,8 @@ const EXAMPLE_LEAF: RangeLeaf = RangeLeaf {
 fn verify_file(file: &[u8], trust_root: &TrustRoot) -> Result<Vec<(&'static str, String)>, String> {
     let bundle = verify_bundle(file.to_vec().into(), trust_root, DecodeOptions::default(), &Serial);
     let report = bundle.map_err(|error| error.to_string())?.create_report();
-    let statements = report.proven.into_iter().chain(report.unwitnessed).filter(|it| CODES.contains(&it.code));
+    let statements =
+        report.proven.into_iter().chain(report.unwitnessed).filter(|warning| CODES.contains(&warning.code));
     Ok(statements.map(|statement| (statement.code, statement.text)).collect())
 }
 

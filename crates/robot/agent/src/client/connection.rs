@@ -163,7 +163,8 @@ impl<T: Transport> ClientConnection<T> {
 
     /// Whether the agent has answered everything but the registration and the watermarks.
     pub fn is_idle(&self) -> bool {
-        self.dropped_events.is_empty() && self.unsent.iter().chain(&self.unanswered).all(|it| it.kind.is_automatic())
+        self.dropped_events.is_empty()
+            && self.unsent.iter().chain(&self.unanswered).all(|request| request.kind.is_automatic())
     }
 
     pub(super) fn has_unsent_request(&self) -> bool {
@@ -206,8 +207,10 @@ impl<T: Transport> ClientConnection<T> {
     ) -> Result<u64, AgentError> {
         let now = self.renew_lease();
         let times = times.unwrap_or([now; 2]).map(|time| subtract_age(time.min(now), age));
-        let schema_type =
-            retained_key.as_ref().map(|key| &key.0).filter(|it| it.starts_with(ChannelSchema::TYPE_PREFIX));
+        let schema_type = retained_key
+            .as_ref()
+            .map(|key| &key.0)
+            .filter(|event_type| event_type.starts_with(ChannelSchema::TYPE_PREFIX));
         let result = match schema_type {
             Some(schema_type) => Ok(self.enqueue_schema(request, schema_type.clone(), times)),
             None => self.enqueue_request(request, RequestKind::Event, Some(times)),
@@ -244,7 +247,8 @@ impl<T: Transport> ClientConnection<T> {
         let kind = RequestKind::Schema(schema_type);
         if self.unsent_bytes >= SEND_BUFFER_BYTES {
             // No event has followed these schemas. The first request can be partly written.
-            let last_schemas = self.unsent.iter().skip(1).rev().take_while(|it| it.kind != RequestKind::Event);
+            let last_schemas =
+                self.unsent.iter().skip(1).rev().take_while(|request| request.kind != RequestKind::Event);
             let distance = last_schemas.into_iter().position(|request| request.kind == kind);
             if let Some(request) = distance.and_then(|distance| self.unsent.remove(self.unsent.len() - 1 - distance)) {
                 self.unsent_bytes -= request.length;
@@ -292,7 +296,9 @@ impl<T: Transport> ClientConnection<T> {
         self.read_or_disconnect();
         // A stalled agent needs no more than one watermark after the last event.
         let last_request = self.unsent.back().or(self.unanswered.back());
-        if now >= self.next_advance_time && !last_request.is_some_and(|it| matches!(it.kind, RequestKind::Advance(_))) {
+        if now >= self.next_advance_time
+            && !last_request.is_some_and(|last_request| matches!(last_request.kind, RequestKind::Advance(_)))
+        {
             self.enqueue_advance(now);
         }
         // Only a read notices the end of an idle stream.
@@ -505,7 +511,8 @@ impl<T: Transport> ClientConnection<T> {
                 let is_queued = unsent_count > 1
                     || !self.dropped_events.is_empty()
                     || self.unanswered.len() >= CONGESTED_REQUEST_COUNT
-                    || self.unanswered.iter().map(|it| it.length).sum::<usize>() + request.length >= CONGESTED_BYTES;
+                    || self.unanswered.iter().map(|request| request.length).sum::<usize>() + request.length
+                        >= CONGESTED_BYTES;
                 let stated = request.write_line_start(&mut self.line_start, self.time_format, is_queued, &*self.clock);
                 self.is_backlog_stated = stated.unwrap_or(self.is_backlog_stated);
             }

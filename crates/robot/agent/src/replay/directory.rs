@@ -37,13 +37,15 @@ impl SplitName {
     fn parse(name: &str) -> Option<Self> {
         let extension = EXTENSIONS.iter().find(|extension| name.to_ascii_lowercase().ends_with(*extension))?;
         let stem = Some(&name[..name.len() - extension.len()]).filter(|_| !name.starts_with('.'))?;
-        let has_timestamp = stem.replace(|it: char| it.is_ascii_digit(), "0").ends_with(TIMESTAMP_PATTERN);
+        let has_timestamp =
+            stem.replace(|character: char| character.is_ascii_digit(), "0").ends_with(TIMESTAMP_PATTERN);
         let parts = match has_timestamp {
             true => stem[..stem.len() - TIMESTAMP_PATTERN.len()].split_once('_').map(|(index, prefix)| (prefix, index)),
             false => stem.rsplit_once('_'),
         };
         // A longer number is a date or a time.
-        let split = parts.filter(|(_, index)| index.len() < 6).and_then(|(it, index)| Some((it, index.parse().ok()?)));
+        let split =
+            parts.filter(|(_, index)| index.len() < 6).and_then(|(prefix, index)| Some((prefix, index.parse().ok()?)));
         Some(Self { prefix: split.map_or(stem, |(prefix, _)| prefix).into(), index: split.map(|(_, index)| index) })
     }
 }

@@ -1,5 +1,6 @@
 //! Records the messages of MCAP files as live events.
 
+mod channel;
 mod directory;
 mod files;
 mod reader;
@@ -17,9 +18,10 @@ use cbb_format::ChannelSchema;
 use cbb_platform::{Clock, SystemClock};
 use tokio::time::Instant;
 
+pub use channel::Channel;
 pub use directory::list_recording_files;
 pub use files::RecordingFile;
-pub use reader::{Channel, Message, MessageReader, Verification};
+pub use reader::{Message, MessageReader, Verification};
 pub use records::McapDamage;
 pub use target::ReplayTarget;
 

@@ -10,31 +10,10 @@ use cbb_format::{ChannelSchema, FormatError, OriginalTimes, SchemaDefinition};
 use mcap::records::{Record, Statistics, op};
 
 use super::records::{McapDamage, RecordReader, read_prefixed_bytes};
-use super::ros;
+use crate::replay::channel::Channel;
 
 /// The limit of all schemas and channel metadata of one file.
 const MAX_DEFINITION_BYTES: usize = 256 << 20;
-
-/// A topic with the description of its payloads.
-#[derive(Debug, PartialEq)]
-pub struct Channel {
-    /// The topic, which becomes the event type.
-    pub topic: String,
-    /// The encoding and schema of the payloads.
-    pub schema: ChannelSchema,
-    /// Each message stays in force for later subscribers.
-    pub is_latched: bool,
-    /// The number of publishers whose quality of service the recording lists.
-    pub publisher_count: usize,
-}
-
-impl Channel {
-    pub(super) fn new(topic: String, schema: ChannelSchema) -> Self {
-        let durabilities = ros::list_durabilities(&topic, &schema);
-        let is_latched = ros::is_latched(&topic, &schema, &durabilities);
-        Self { topic, schema, is_latched, publisher_count: durabilities.len() }
-    }
-}
 
 /// One message of a recording.
 pub struct Message {

@@ -156,6 +156,14 @@ fn list_child_frames<'a>(schema: &ChannelSchema, payload: &'a [u8]) -> Option<Ve
     (0..transform_count).map(read_frame).collect()
 }
 
+impl Channel {
+    pub(super) fn new(topic: String, schema: ChannelSchema) -> Self {
+        let durabilities = list_durabilities(&topic, &schema);
+        let is_latched = is_latched(&topic, &schema, &durabilities);
+        Self { topic, schema, is_latched, publisher_count: durabilities.len() }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use cbb_format::SchemaDefinition;

@@ -104,7 +104,7 @@ pub(super) struct Continuity<Time = i64> {
     /// A late `timestamp` of the vehicle has been logged in this run.
     #[serde(skip)]
     has_logged_delay: bool,
-    /// So has a `timestamp` that is ahead.
+    /// Whether a `timestamp` that is ahead of the bridge's clock has been logged.
     #[serde(skip)]
     has_logged_lead: bool,
 }

@@ -13,6 +13,7 @@ use super::continuity::{Continuity, Header, Succession};
 use super::document::{parse_document, read_integer};
 use super::sink::{EventSink, MessageSink};
 use super::timestamp::{MAX_DELAY_NS, MessageTimes, STAMPED_TOPICS, Stamp};
+use crate::vda5050::message::MqttMessage;
 
 /// The name of the bridge's source, and so of each loss that concerns all vehicles.
 pub(super) const SOURCE_NAME: &str = "vda5050";
@@ -42,23 +43,6 @@ pub enum MapError {
          payload_limit_bytes={MAX_DOCUMENT_BYTES}"
     )]
     Limit,
-}
-
-/// One message from the broker.
-#[derive(Clone, Copy)]
-pub struct MqttMessage<'a> {
-    /// The topic that it was published on.
-    pub topic: &'a str,
-    /// Its bytes.
-    pub payload: &'a [u8],
-    /// The broker stored it before the bridge subscribed, so its age is unknown.
-    pub is_retained: bool,
-    /// The broker queued it for the bridge after this monotonic time, in nanoseconds.
-    pub sent_after: i64,
-    /// The monotonic time at which the bridge received it.
-    pub received_at: i64,
-    /// True time less monotonic time.
-    pub clock_offset: i64,
 }
 
 /// The `orderId` and the `orderUpdateId`.
@@ -107,7 +91,8 @@ impl Vehicle {
                 }
                 _ => None,
             };
-            // The vehicle is past these orders, so a later state with one of their keys reports a new message.
+            // The vehicle has passed the orders up to `key`. If a later state names one of the removed keys, that state
+            // reports a new message.
             let index = self.orders.iter().position(|(order, _)| *order == key);
             let previous = self.reported_order.replace((key, token));
             match (index, previous) {

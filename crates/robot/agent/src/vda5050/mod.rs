@@ -7,6 +7,7 @@ mod checkpoint;
 mod continuity;
 mod document;
 mod mapper;
+mod message;
 mod probe;
 mod sink;
 mod source;
@@ -15,7 +16,8 @@ mod subscriber;
 mod tests;
 mod timestamp;
 
-pub use mapper::{MapError, MessageMapper, MqttMessage};
+pub use mapper::{MapError, MessageMapper};
+pub use message::MqttMessage;
 pub use sink::EventSink;
 pub use subscriber::{Bridge, BridgeOptions};
 

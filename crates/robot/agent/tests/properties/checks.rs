@@ -102,7 +102,8 @@ impl History {
                 }
                 let is_withdrawal = |span: &&Incomplete| !contains_span(&previous_spans, span.from, span.to);
                 if let Some(span) = summary.incomplete.iter().find(is_withdrawal) {
-                    let previous = previous_spans.iter().map(|&(from, to)| [from, to].map(|it| self.format_time(it)));
+                    let previous =
+                        previous_spans.iter().map(|&(from, to)| [from, to].map(|time| self.format_time(time)));
                     return Err(format!(
                         "finality: {} was partly covered, when the spans were {:?}",
                         self.format_span(span),

@@ -109,7 +109,10 @@ impl Producer {
 
     /// Whether the process runs, and an agent has answered its registration.
     pub fn is_registered(&self) -> bool {
-        self.process.as_ref().and_then(|process| process.connection.as_ref()).is_some_and(|it| !it.is_registering())
+        self.process
+            .as_ref()
+            .and_then(|process| process.connection.as_ref())
+            .is_some_and(|connection| !connection.is_registering())
     }
 
     /// Starts the process, which fails if no agent listens.

@@ -153,8 +153,10 @@ pub async fn simulate_robot(seed: u64) -> History {
     };
     let robot = simulation.enroll_robot();
     let healthy_periods = simulation.run_phases().await;
-    simulation
-        .add_trace(format!("{:?}", simulation.agent.as_ref().and_then(Agent::get_robot).map(|it| it.get_status())));
+    simulation.add_trace(format!(
+        "{:?}",
+        simulation.agent.as_ref().and_then(Agent::get_robot).map(|robot| robot.get_status())
+    ));
     let [uploaded_segments, sealed_segments] = simulation.list_segments(robot.chains[0].id, start_instant);
     History {
         robot,

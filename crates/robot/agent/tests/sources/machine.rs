@@ -274,8 +274,9 @@ impl Machine {
         let mut previous_entry: Option<SealedEntry> = None;
         for entry in self.list_sealed_entries() {
             let Header { monotonic_time, boot, .. } = entry.header;
-            let follows_shutdown =
-                previous_entry.as_ref().is_none_or(|it| it.event_type == "cbb.shutdown" && it.header.boot + 1 == boot);
+            let follows_shutdown = previous_entry.as_ref().is_none_or(|previous_entry| {
+                previous_entry.event_type == "cbb.shutdown" && previous_entry.header.boot + 1 == boot
+            });
             match entry.system_event {
                 _ if monotonic_time < time => {}
                 Some(SystemEvent::Boot { .. }) if !follows_shutdown => return Coverage::UncleanRestart,

@@ -334,7 +334,10 @@ async fn interval_of_each_event_contains_its_stamp_and_only_a_broken_promise_is_
     machine.start_agent();
     machine.run_for(10 * SECOND, &mut [&mut client]).await;
     let is_blamed = |machine: &Machine| {
-        machine.list_sealed_entries().iter().any(|it| LossOrigin::parse(&it.source).contradicted_watermark.is_some())
+        machine
+            .list_sealed_entries()
+            .iter()
+            .any(|entry| LossOrigin::parse(&entry.source).contradicted_watermark.is_some())
     };
     assert!(!is_blamed(&machine));
     record_events(&machine, &mut client, 5 * SECOND, 0);
@@ -462,7 +465,7 @@ async fn execute_writes(machine: &Machine, executor: &mut RequestExecutor, write
 async fn declares_the_buffer_of_an_ended_stream_behind_waiting_commands() {
     let [event, queued_event, flush] =
         [json!({"type": "brake"}), json!({"type": "brake", "queued": true}), json!({"command": "flush"})]
-            .map(|it| format!("{it}\n"));
+            .map(|request| format!("{request}\n"));
     for (writes, is_declared) in [
         (vec![queued_event.clone() + &flush], true),
         (vec![event.clone() + &flush.repeat(40)], true),

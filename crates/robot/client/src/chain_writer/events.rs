@@ -5,17 +5,13 @@ use cbb_format::system::{self, SystemEvent};
 use cbb_format::{ChannelSchema, EntryDelay, Name, Token};
 
 use super::ChainWriter;
+use super::input_clock::is_late;
 use super::losses::Loss;
 use super::schemas::Schema;
 use super::update_order::Update;
 use super::watermarks::format_loss_name;
 use crate::source_table::SourceId;
-use crate::{Event, EventTime, MAX_EVENT_DELAY, Omissions, Receipt, RecordError};
-
-/// Whether an event of the monotonic time `event_time` is misdated by an entry of `entry_time`.
-fn is_late(event_time: i64, entry_time: u64) -> bool {
-    entry_time.cast_signed().saturating_sub(event_time) > MAX_EVENT_DELAY.as_nanos() as i64
-}
+use crate::{Event, EventTime, Omissions, Receipt, RecordError};
 
 /// Returns the type that `event` describes, if it is a valid schema entry.
 fn find_described_type<'a>(event: &Event<'a>) -> Option<&'a str> {
@@ -24,32 +20,6 @@ fn find_described_type<'a>(event: &Event<'a>) -> Option<&'a str> {
 }
 
 impl ChainWriter {
-    /// Returns the earliest monotonic time of `event`, which is negative before the clock's start, and its bounds.
-    fn compute_event_times<'a>(&self, event: &Event<'a>, time: EventTime, now: u64) -> (i64, Update<'a>) {
-        let age_ns = event.age.as_nanos().try_into().unwrap_or(i64::MAX);
-        let subtract_age = |time: i64| time.min(now.cast_signed()).saturating_sub(age_ns);
-        let [earliest, latest, earliest_in_boot] = match time {
-            EventTime::Now => [now.cast_signed(); 3],
-            EventTime::Stamped { earliest, latest } => [earliest, latest.max(earliest), earliest],
-            EventTime::Received(arrival) => [
-                // Input can arrive between the last read of the previous run and its last entry.
-                arrival.earliest.max(self.previous_watermark.unwrap_or(u64::MAX).min(self.input_start_time)),
-                arrival.latest.max(self.input_start_time),
-                arrival.earliest.max(self.input_start_time),
-            ]
-            .map(u64::cast_signed),
-        }
-        .map(subtract_age);
-        let update = Update {
-            earliest: earliest.max(0).cast_unsigned(),
-            latest: latest.max(0).cast_unsigned(),
-            source: Some(event.source.unwrap_or_default()),
-            is_late: is_late(earliest, now),
-            precedes_boot: earliest_in_boot < self.input_start_time.cast_signed(),
-        };
-        (earliest, update)
-    }
-
     /// Records the valid part of `event`, and counts it as refused if that is not all of it.
     /// The spool's files take `spool_bytes`.
     pub fn record_event(
@@ -60,11 +30,25 @@ impl ChainWriter {
         omissions: &mut Omissions,
         spool_bytes: u64,
     ) -> Result<Receipt, RecordError> {
+        let result = self.append_valid_part(event, source_id, time, omissions, spool_bytes);
+        // A full spool that refuses a collision must not also cost its payloads.
+        if self.payloads.is_capture_type(event.event_type) && !self.boot.is_shut_down {
+            self.capture_all_payloads();
+        }
+        result
+    }
+
+    fn append_valid_part(
+        &mut self,
+        event: &Event<'_>,
+        source_id: SourceId,
+        time: EventTime,
+        omissions: &mut Omissions,
+        spool_bytes: u64,
+    ) -> Result<Receipt, RecordError> {
         let now = self.clock.get_monotonic_time();
-        let (earliest, update) = self.compute_event_times(event, time, now);
-        // An older event can precede one that the last boot has lost. A stream keeps its order across that boot.
-        let is_in_stream_order = matches!(time, EventTime::Received(_)) && event.age.is_zero();
-        let can_confirm_zone = !update.precedes_boot && (is_in_stream_order || update.latest >= self.open_time);
+        let (earliest, update) = self.input.compute_event_times(event, time, now);
+        let can_confirm_zone = self.input.follows_previous_boot(event, time, update);
         self.sources.add_event(source_id, now);
         let valid_event = event.omit_invalid_fields(omissions);
         let event = &valid_event
@@ -75,7 +59,8 @@ impl ChainWriter {
         });
         let missing_schema = self.schemas.find_missing_schema(source_id, event.event_type);
         let schema_bytes = missing_schema.as_ref().map_or(0, |schema| schema.payload.len() as u64);
-        self.check_space(event.estimate_stored_bytes() + schema_bytes, event.urgent, spool_bytes)
+        let deferred_bytes = if self.payloads.is_deferred(event) { event.payload.len() as u64 } else { 0 };
+        self.check_space(event.estimate_stored_bytes() + schema_bytes - deferred_bytes, event.urgent, spool_bytes)
             .inspect_err(|_| self.refuse_event(event, None, earliest, update, can_confirm_zone))?;
 
         let own_zone = event.zone.filter(|_| event.get_vehicle().is_none() && can_confirm_zone);
@@ -120,7 +105,7 @@ impl ChainWriter {
         }
         self.entry_time = None;
         if event.urgent {
-            self.has_urgent_event = true;
+            self.segments.mark_urgent_event();
             self.mark_unconfirmed_zone();
             self.seal_head();
         }
@@ -265,7 +250,7 @@ impl ChainWriter {
 
     /// Appends the pending `cbb.recovery`. The zone is then unconfirmed, unless the next entry names it as `named_zone`.
     pub(super) fn append_recovery(&mut self, named_zone: Option<&str>) {
-        if std::mem::take(&mut self.is_recovery_pending) {
+        if std::mem::take(&mut self.boot.is_recovery_pending) {
             self.location.is_zone_unconfirmed = !self.head.zone.is_empty() && named_zone != Some(&self.head.zone);
             self.append_marker(&Event { event_type: system::RECOVERY, ..Event::default() });
             if self.location.is_zone_unconfirmed {
@@ -278,7 +263,7 @@ impl ChainWriter {
     /// Appends a `cbb.unconfirmed_zone` if the open segment has entries that need one.
     pub(super) fn mark_unconfirmed_zone(&mut self) {
         if self.location.is_zone_unconfirmed
-            && self.builder.get_entry_count() > 0
+            && self.segments.count_open_entries() > 0
             && self.location.marker_sequence != Some(self.head.sequence)
         {
             self.location.marker_sequence = Some(self.next_sequence);

@@ -15,8 +15,6 @@ use crate::source_file::SourceState;
 use crate::source_table::{Restart, SourceId, SourceTable};
 use crate::{CLOCK_START_TIME, Event, MAX_EVENT_DELAY};
 
-/// The shortest interval between two watermarks of an active robot. Each joins a seal that is due anyway.
-const WATERMARK_INTERVAL: Duration = Duration::from_millis(500);
 /// The number of lost sources that the status names.
 const MAX_LISTED_SOURCE_COUNT: usize = 8;
 
@@ -33,20 +31,21 @@ pub(super) fn format_loss_name(name: &str) -> String {
 impl ChainWriter {
     /// Continues `state`, and appends the source list, which promises that this boot has watermarks.
     pub fn start_sources(&mut self, state: SourceState, has_same_clock: bool, required_names: Vec<String>) {
-        let restart = match (has_same_clock, self.follows_shutdown) {
+        let restart = match (has_same_clock, self.boot.follows_shutdown) {
             (true, true) => Restart::Clean,
             (true, false) => Restart::Unclean,
             (false, _) => Restart::Reboot,
         };
-        let (start_time, watermark) = (self.head.monotonic_time, self.previous_watermark.unwrap_or(0));
+        let (input_start_time, previous_watermark) = (self.input.get_start_time(), self.input.get_previous_watermark());
+        let (start_time, watermark) = (self.head.monotonic_time, previous_watermark.unwrap_or(0));
         self.sources =
-            SourceTable::restore(state.table, restart, required_names, watermark, self.input_start_time, start_time);
+            SourceTable::restore(state.table, restart, required_names, watermark, input_start_time, start_time);
         if restart == Restart::Unclean {
-            self.sources.add_lost_span(self.previous_watermark.unwrap_or(self.input_start_time), start_time);
+            self.sources.add_lost_span(previous_watermark.unwrap_or(input_start_time), start_time);
         }
-        self.schemas = SchemaTable::restore(state.schema_types, self.follows_shutdown);
+        self.schemas = SchemaTable::restore(state.schema_types, self.boot.follows_shutdown);
         self.sources.set_signed_watermark(watermark);
-        (self.first_watermark_time, self.poll_time) = (start_time, start_time);
+        self.watermark_schedule.start_boot(start_time);
         let list = self.sources.take_changed_list().unwrap_or_default();
         self.append_source_list(list);
         self.collect_source_losses();
@@ -103,7 +102,7 @@ impl ChainWriter {
 
     /// Like [`ChainWriter::report_loss`], for a loss that the declaration attributes to `name`.
     pub fn report_named_loss(&mut self, source_id: SourceId, name: &str, event_count: u64, start_time: i64) {
-        if !self.is_shut_down {
+        if !self.boot.is_shut_down {
             let now = self.clock.get_monotonic_time();
             self.location.add_loss(start_time.max(0).cast_unsigned(), now);
             self.schemas.add_loss();
@@ -115,7 +114,7 @@ impl ChainWriter {
     /// Counts a loss of `source_id`, or of the robot itself, for the next `cbb.overflow` entry. The events happened from
     /// `start_time` to `end_time`.
     pub(super) fn add_loss(&mut self, source_id: Option<SourceId>, event_count: u64, start_time: i64, end_time: u64) {
-        if !self.is_shut_down {
+        if !self.boot.is_shut_down {
             let now = self.clock.get_monotonic_time();
             let start_time = if self.is_in_ended_loss(start_time, end_time) { now.cast_signed() } else { start_time };
             let loss = self.create_loss(source_id, event_count, start_time.min(now.cast_signed()), now);
@@ -170,14 +169,13 @@ impl ChainWriter {
         self.append_named_system_event(&entry, &origin);
         self.losses.add_declaration(span_start_time..=self.head.monotonic_time);
         if is_retraction {
-            (self.has_retraction, self.retraction_entry_count) = (true, self.next_sequence);
+            self.segments.mark_retraction(self.next_sequence);
         }
     }
 
     /// Returns the time since the sources were last polled for a watermark. It is `None` in a boot without watermarks.
     pub fn get_watermark_age(&self) -> Option<Duration> {
-        let age_ns = self.clock.get_monotonic_time().saturating_sub(self.poll_time);
-        self.has_watermarks().then(|| Duration::from_nanos(age_ns))
+        self.has_watermarks().then(|| self.watermark_schedule.get_poll_age(self.clock.get_monotonic_time()))
     }
 
     fn has_watermarks(&self) -> bool {
@@ -186,8 +184,7 @@ impl ChainWriter {
 
     /// Records a watermark among the events of an active robot, if one is due.
     pub fn record_due_watermark(&mut self, spool_bytes: u64) {
-        // After an idle entry, the first seal takes the place of the next one. A slow robot so needs no idle entries.
-        let interval = if std::mem::take(&mut self.follows_idle_entry) { Duration::ZERO } else { WATERMARK_INTERVAL };
+        let interval = self.watermark_schedule.take_interval();
         if self.get_watermark_age().is_some_and(|age| age >= interval) {
             self.record_watermark(spool_bytes);
         }
@@ -196,9 +193,9 @@ impl ChainWriter {
     /// Records the entry that an idle robot seals: a watermark, or a heartbeat if the sources allow none.
     pub fn record_idle_entry(&mut self, spool_bytes: u64) {
         let has_watermark = self.has_watermarks() && self.record_watermark(spool_bytes);
-        self.follows_idle_entry = true;
+        self.watermark_schedule.record_idle_entry();
         // Without an entry, waiting input can be dated back.
-        if !has_watermark && !self.has_waiting_input() {
+        if !has_watermark && !self.input.has_waiting_input() {
             // A full spool refuses heartbeats, and the overflow entry will account for that span.
             let _ = self.record_system_event(&SystemEvent::Heartbeat, spool_bytes);
         }
@@ -206,7 +203,7 @@ impl ChainWriter {
 
     /// Returns whether a watermark was appended.
     fn record_watermark(&mut self, spool_bytes: u64) -> bool {
-        if self.is_shut_down {
+        if self.boot.is_shut_down {
             return false;
         }
         let watermark = self.poll_sources(MAX_EVENT_DELAY);
@@ -216,9 +213,9 @@ impl ChainWriter {
 
     /// Returns the watermark, if the callers that are no source record no event above `max_age`.
     fn poll_sources(&mut self, max_age: Duration) -> u64 {
-        self.poll_time = self.clock.get_monotonic_time();
-        let input_time =
-            self.input_queue.as_ref().map_or(u64::MAX, |queue| queue.get_executed_time()).min(self.poll_time);
+        let poll_time = self.clock.get_monotonic_time();
+        self.watermark_schedule.record_poll(poll_time);
+        let input_time = self.input.get_executed_time(poll_time);
         let watermark = self.update_sources(|sources, now| sources.poll_watermark(input_time, now));
         watermark.min(input_time.saturating_sub(max_age.as_nanos() as u64))
     }
@@ -233,7 +230,7 @@ impl ChainWriter {
 
     /// Returns whether `watermark` states any progress, and so was appended.
     fn append_watermark(&mut self, watermark: u64) -> bool {
-        if watermark <= self.sources.get_signed_watermark() || watermark < self.first_watermark_time {
+        if watermark <= self.sources.get_signed_watermark() || !self.watermark_schedule.allows_watermark(watermark) {
             return false;
         }
         // The entry has the earliest possible time, so that it keeps no later event from being dated back.
@@ -256,7 +253,7 @@ impl ChainWriter {
 
     /// Whether a crash can still lose the declaration of such a loss, which would leave its span covered.
     pub fn has_unsynced_retraction(&self) -> bool {
-        self.has_pending_retraction() || self.durable_count < self.retraction_entry_count
+        self.has_pending_retraction() || self.segments.has_unsynced_retraction()
     }
 
     pub fn set_schema_program(&mut self, source_id: SourceId, program: &str) {

@@ -171,12 +171,24 @@ impl Frame {
 }
 
 /// Returns the frame at `offset`, if a valid header is there.
-pub(super) fn read_frame(file: &dyn File, offset: u64) -> io::Result<Option<Frame>> {
+pub(crate) fn read_frame(file: &dyn File, offset: u64) -> io::Result<Option<Frame>> {
     let mut header = [0; HEADER_BYTES];
     match file.salvage_at(&mut header, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
         result => result.map(|_| Frame::parse_header(&header, offset)),
     }
+}
+
+/// Returns the contents of a file whose only frame is `segment`.
+pub(crate) fn encode_frame_file(segment: &EncodedSegment) -> Vec<u8> {
+    let mut buffer = FrameBuffer::new(0, 0);
+    buffer.push_frame(FrameKind::Segment, &segment.descriptor, &segment.bytes);
+    buffer.bytes
+}
+
+/// Returns the segment of a file from [`encode_frame_file`], or `None` if the file is damaged.
+pub(crate) fn decode_frame_file(file: &dyn File) -> io::Result<Option<Bytes>> {
+    read_frame(file, 0)?.map_or(Ok(None), |frame| frame.read_body(file))
 }
 
 /// Returns every frame of `file` that has a valid header, also those after a damaged one, and whether a bad

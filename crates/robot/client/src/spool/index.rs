@@ -7,12 +7,13 @@ use bytes::Bytes;
 use cbb_format::system::ChainHead;
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval};
 use cbb_protocol::robot::Holdings;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::live_queue::{LivePriority, LiveQueue};
 use super::merge::MAX_MERGED_BYTES;
 use super::{BootStarts, EncodedSegment, FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
+use crate::spool::live_queue::SegmentKey;
+use crate::spool::saved_ranges::SavedRanges;
 
 /// Widens a prioritized window by the usual error of the clock offset.
 const PRIORITIZED_MARGIN_NS: i64 = NANOSECONDS_PER_SECOND * 3 / 4;
@@ -22,41 +23,6 @@ const BRACKET_MARGIN_NS: i64 = 4 * NANOSECONDS_PER_SECOND;
 const MAX_WINDOW_COUNT: usize = 64;
 /// Fewer segments than this are not worth rewriting.
 const MIN_REBATCHED_SEGMENT_COUNT: usize = 4;
-
-/// The ranges of each chain that the cluster has acknowledged.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct SavedRanges(BTreeMap<ChainId, SequenceSet>);
-
-impl SavedRanges {
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("ranges are serializable")
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        for (chain, ranges) in other.0 {
-            ranges.get_ranges().iter().for_each(|range| self.insert(chain, *range));
-        }
-    }
-
-    fn insert(&mut self, chain: ChainId, range: SequenceRange) {
-        self.0.entry(chain).or_default().insert(range);
-    }
-
-    pub fn get_sequences(&self, chain: ChainId) -> SequenceSet {
-        self.0.get(&chain).cloned().unwrap_or_default()
-    }
-
-    pub(super) fn covers(&self, descriptor: &SegmentDescriptor) -> bool {
-        self.0.get(&descriptor.chain).is_some_and(|ranges| ranges.covers(descriptor.range.sequences))
-    }
-}
-
-/// The position of a segment in the spool. Keys are in the order of recording.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SegmentKey {
-    pub file: FileName,
-    offset: u64,
-}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum UploadState {
@@ -103,7 +69,8 @@ pub(crate) struct SpoolIndex {
     unsaved_bytes: u64,
     file_bytes: u64,
     windows: VecDeque<TimeInterval>,
-    /// The oldest segment that the cluster refuses until an earlier one has introduced its key.
+    /// The oldest segment that the cluster refuses until an earlier segment has introduced the refused segment's
+    /// signing key.
     blocked_key: Option<SegmentKey>,
     /// The segment with this boot's source list, until the live lane connects.
     pub source_list_segment: Option<EncodedSegment>,
@@ -236,7 +203,7 @@ impl SpoolIndex {
 
     /// Sends the segments that overlap `window` before other backlog.
     pub fn prioritize_window(&mut self, window: TimeInterval, now: Instant) {
-        // A throttle may be holding them in the live queue.
+        // A lack of credit may be holding them in the live queue.
         for key in self.live_queue.list_old_keys(now) {
             self.set_state(key, UploadState::Backlog);
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{EncodedSegment, SegmentKey};
+use super::EncodedSegment;
+use crate::spool::FileName;
 
 /// A segment that has waited this long for the live lane becomes backlog.
 const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
@@ -17,9 +18,7 @@ const MAX_URGENT_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LivePriority {
     Normal,
-    /// Passes a node's throttle.
-    Expedited,
-    /// Also passes the robot's other segments, and stays live when those become backlog.
+    /// Passes the robot's other segments, here and in a node's queue, and stays live when those become backlog.
     Urgent,
 }
 
@@ -52,9 +51,11 @@ struct LiveSegment {
 pub(crate) struct LiveQueue {
     segments: VecDeque<LiveSegment>,
     byte_count: usize,
-    /// The interval of the node's throttle. Segments do not expire by age while there is one. As backlog they would cost it a
+    /// The interval of a limited credit. Segments do not expire by age while there is one. As backlog they would cost it a
     /// connection, probes and a hole to track, when it has the least CPU to spare.
-    pub throttle_interval: Option<Duration>,
+    pub credit_interval: Option<Duration>,
+    /// The sum and the number of the samples of [`Self::record_acknowledgement`].
+    latency_total: (Duration, u32),
 }
 
 impl LiveQueue {
@@ -77,6 +78,20 @@ impl LiveQueue {
         self.segments.rotate_right(1);
     }
 
+    /// Takes the time since the seal of the segment `key` as a sample of the latency, unless the segment has become backlog.
+    pub fn record_acknowledgement(&mut self, key: SegmentKey, now: Instant) {
+        if let Some(segment) = self.segments.iter().find(|segment| segment.key == key) {
+            let (sum, count) = self.latency_total;
+            self.latency_total = (sum + (now - segment.sealed_at), count.saturating_add(1));
+        }
+    }
+
+    /// Returns the mean of the samples since the last call.
+    pub fn take_mean_latency(&mut self) -> Option<Duration> {
+        let (sum, count) = std::mem::take(&mut self.latency_total);
+        sum.checked_div(count)
+    }
+
     pub(super) fn remove_segment(&mut self, key: SegmentKey) {
         let index = self.segments.iter().position(|segment| segment.key == key);
         if let Some(segment) = index.and_then(|index| self.segments.remove(index)) {
@@ -90,7 +105,7 @@ impl LiveQueue {
 
     /// Returns the unsent segments that are too old, or all of them if there are too many.
     pub(super) fn list_expired_keys(&self, now: Instant) -> Vec<SegmentKey> {
-        match (self.byte_count > MAX_LIVE_BYTES, self.throttle_interval.is_some()) {
+        match (self.byte_count > MAX_LIVE_BYTES, self.credit_interval.is_some()) {
             (true, _) => Self::list_expirable_keys(self.iter_unsent(), now),
             (false, true) => Vec::new(),
             (false, false) => self.list_old_keys(now),
@@ -106,7 +121,8 @@ impl LiveQueue {
         self.iter_unsent().filter(is_large).map(|segment| segment.key).collect()
     }
 
-    /// Returns the keys of `segments`, except those of urgent ones within their limits.
+    /// Returns the keys of `segments`, except the keys of urgent segments that are within the limits for urgent
+    /// segments.
     fn list_expirable_keys<'a>(segments: impl Iterator<Item = &'a LiveSegment>, now: Instant) -> Vec<SegmentKey> {
         let mut urgent_bytes = 0;
         let should_expire = |segment: &&LiveSegment| {
@@ -124,19 +140,31 @@ impl LiveQueue {
     }
 
     /// Returns the oldest consecutive unsent segments of `priority`, until they reach `byte_limit`, and marks them as
-    /// in flight. A batch has one priority, or all of it would pass a node's throttle with one expedited segment.
+    /// in flight. Under a limited credit, an urgent batch includes the normal segments between its urgent ones,
+    /// because only consecutive segments can be merged.
     pub fn take_batch(&mut self, priority: LivePriority, byte_limit: usize) -> Option<SegmentBatch> {
-        let is_candidate = |segment: &LiveSegment| !segment.is_in_flight && segment.priority == priority;
-        let start = self.segments.iter().position(is_candidate)?;
+        let find_unsent =
+            |priority| self.segments.iter().position(|segment| !segment.is_in_flight && segment.priority == priority);
+        let start = find_unsent(priority)?;
+        // A normal batch must not split the urgent batch that waits for credit.
+        if self.credit_interval.is_some() && find_unsent(LivePriority::Urgent).is_some_and(|index| index < start) {
+            return None;
+        }
         let LiveSegment { key: first_key, batch_key, .. } = self.segments[start];
-        let is_expedited = priority != LivePriority::Normal;
-        let (mut batch, mut byte_count) = (SegmentBatch { is_expedited, ..Default::default() }, 0);
-        for segment in self.segments.range_mut(start..) {
-            if !is_candidate(segment) || segment.batch_key != batch_key || byte_count >= byte_limit {
+        let is_expedited = priority == LivePriority::Urgent;
+        let can_mix_priorities = is_expedited && self.credit_interval.is_some();
+        let (mut end, mut byte_count) = (start, 0);
+        for (index, segment) in self.segments.iter().enumerate().skip(start) {
+            let is_candidate = !segment.is_in_flight && (segment.priority == priority || can_mix_priorities);
+            if !is_candidate || segment.batch_key != batch_key || byte_count >= byte_limit {
                 break;
             }
-            (segment.is_in_flight, segment.batch_key) = (true, Some(first_key));
             byte_count += segment.encoded.bytes.len();
+            end = if segment.priority == priority { index + 1 } else { end };
+        }
+        let mut batch = SegmentBatch { is_expedited, ..Default::default() };
+        for segment in self.segments.range_mut(start..end) {
+            (segment.is_in_flight, segment.batch_key) = (true, Some(first_key));
             batch.keys.push(segment.key);
             batch.segments.push(segment.encoded.clone());
         }
@@ -154,4 +182,11 @@ impl LiveQueue {
             (segment.is_in_flight, segment.batch_key) = (false, None);
         }
     }
+}
+
+/// The position of a segment in the spool. Keys are in the order of recording.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentKey {
+    pub file: FileName,
+    pub(crate) offset: u64,
 }

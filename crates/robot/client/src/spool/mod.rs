@@ -13,6 +13,7 @@ mod live_queue;
 mod merge;
 mod rebatch;
 mod recovery;
+mod saved_ranges;
 mod writer;
 
 use std::io;
@@ -26,12 +27,13 @@ use cbb_platform::{File, FileSystem, OpenMode};
 use crate::ClientError;
 use crate::config::MIN_SPOOL_LIMIT_BYTES;
 pub(crate) use boot_starts::BootStarts;
-pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor};
-pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex};
-pub(crate) use live_queue::{LivePriority, SegmentBatch};
+pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor, decode_frame_file, encode_frame_file, read_frame};
+pub(crate) use index::SpoolIndex;
+pub(crate) use live_queue::{LivePriority, SegmentBatch, SegmentKey};
 pub(crate) use merge::merge_segments;
 pub(crate) use rebatch::rebatch_file;
 pub(crate) use recovery::{ChainState, SpoolContents};
+pub(crate) use saved_ranges::SavedRanges;
 pub(crate) use writer::SpoolWriter;
 
 /// The most space that the spool leaves free on its file system.

@@ -1,17 +1,24 @@
 //! The backlog lane: rebatches closed journals, and uploads them under the node's credit and the pacer.
+//!
+//! Its main connection has slot 0. A long backlog on a fast link also uses the further slots, which go to all replicas.
+//! journal/decisions/parallel-backlog.md has the reasons.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_format::NodeId;
 use cbb_platform::WorkClass;
 use cbb_protocol::robot::{Lane, NodeContact, NodeMessage};
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::link::{Link, report_failure};
 use super::paced_stream::PacedNetwork;
-use super::pacer::RECENT_BACKLOG_AGE;
+use crate::pacer::RECENT_BACKLOG_AGE;
+use crate::payload_task::{get_next_upload_time, read_next_upload};
 use crate::shared::Shared;
 use crate::spool::{
     EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, SpoolIndex, rebatch_file,
@@ -30,9 +37,9 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// After refusing everything for this long, a node is replaced by the next replica.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
-/// The robots of a throttling node spread their backlog connections over this many of its intervals, up to a limit.
-const THROTTLED_CONNECT_INTERVAL_COUNT: u32 = 30;
-const MAX_THROTTLED_CONNECT_DELAY: Duration = Duration::from_secs(180);
+/// The robots of an overloaded node spread their backlog connections over this many of its intervals, up to a limit.
+const OVERLOADED_CONNECT_INTERVAL_COUNT: u32 = 30;
+const MAX_OVERLOADED_CONNECT_DELAY: Duration = Duration::from_secs(180);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An answer takes a round trip and up to 100 ms in the nodes, so this allows about a gigabit per second.
 const MAX_UNANSWERED_BYTES: usize = 16 << 20;
@@ -40,36 +47,53 @@ const MAX_UNANSWERED_BYTES: usize = 16 << 20;
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// Small segments are limited by their number, since each costs a node a signature check.
 const MAX_UNANSWERED_SEGMENTS: usize = 256;
+const MAIN_SLOT: usize = 0;
+/// Three connections to each replica. A node allows a robot eight.
+const SLOT_COUNT: usize = 9;
+/// Each further slot opens at this much more backlog. Nodes serve connections equally, so long backlogs get larger shares.
+const BACKLOG_BYTES_PER_SLOT: u64 = 16 << 20;
+/// Each further slot needs this much more of the pacer's window, which is about 1 MB/s.
+const WINDOW_BYTES_PER_SLOT: usize = 64 << 10;
+const SLOT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A further connection gives its segments back if its node answers none for this long, and reconnects after the delay.
+const FURTHER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const FURTHER_RECONNECT_DELAY: Duration = Duration::from_secs(10);
 
 struct BacklogLane {
     shared: Arc<Shared>,
     spool: Arc<SpoolDirectory>,
+    /// Held while a connection reads the spool. No segment may be taken while a journal is rebatched.
+    spool_reader: tokio::sync::Mutex<()>,
+    is_main_slot_open: watch::Sender<bool>,
 }
 
 pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirectory>) {
-    let lane = BacklogLane { shared: shared.clone(), spool };
+    let (spool_reader, is_main_slot_open) = Default::default();
+    let lane = Arc::new(BacklogLane { shared: shared.clone(), spool, spool_reader, is_main_slot_open });
     let mut failed_node = None;
-    // Since when backlog has waited for a connection, and this robot's share of the delay under a throttle.
+    // Since when backlog has waited for a connection, and this robot's share of the delay under a limited credit.
     let mut wait = None;
     loop {
+        let payload_time = get_next_upload_time(&shared);
         let (live_node, next_time) = {
             let uplink = shared.uplink.lock();
             let (index, now) = (&uplink.index, Instant::now());
-            let throttle_interval = index.live_queue.throttle_interval.filter(|_| !index.is_backlog_awaited());
+            let credit_interval = index.live_queue.credit_interval.filter(|_| !index.is_backlog_awaited());
             let delay_time = |time: Instant| {
-                let Some(interval) = throttle_interval else { return time };
+                let Some(interval) = credit_interval else { return time };
                 let (start, share) = *wait.get_or_insert_with(|| (now, shared.platform.generate_random::<f64>()));
-                let delay = (interval * THROTTLED_CONNECT_INTERVAL_COUNT).min(MAX_THROTTLED_CONNECT_DELAY);
+                let delay = (interval * OVERLOADED_CONNECT_INTERVAL_COUNT).min(MAX_OVERLOADED_CONNECT_DELAY);
                 time.max(start + delay.mul_f64(share))
             };
-            (uplink.live_node.clone(), index.get_next_backlog_time(now).map(delay_time))
+            let next_time = index.get_next_backlog_time(now).into_iter().chain(payload_time).min();
+            (uplink.live_node.clone(), next_time.map(delay_time))
         };
         // A long queue of journals, as after a restart, must not delay the connection.
         match live_node.zip(next_time) {
             Some((live_node, next_time)) if next_time <= Instant::now() => {
                 wait = None;
                 let node = lane.choose_node(live_node, failed_node.take());
-                if let Err(error) = Box::pin(lane.upload_backlog(node.clone())).await {
+                if let Err(error) = Box::pin(lane.upload_backlog(&node)).await {
                     report_failure(&shared, &node, &error);
                     failed_node = Some(node);
                     sleep(RECONNECT_DELAY.mul_f64(shared.platform.generate_random())).await;
@@ -83,7 +107,8 @@ pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirect
 }
 
 /// The state of one backlog connection.
-struct Session {
+struct BacklogSession {
+    slot: usize,
     link: Box<Link>,
     credit_bytes: usize,
     last_progress: Arc<Mutex<Instant>>,
@@ -122,27 +147,81 @@ impl BacklogLane {
         true
     }
 
-    /// Uploads over one connection until nothing is left to send.
-    async fn upload_backlog(&self, node: NodeContact) -> io::Result<()> {
+    /// Uploads until nothing is left to send, or the main connection to `node` fails.
+    async fn upload_backlog(self: &Arc<Self>, node: &NodeContact) -> io::Result<()> {
+        self.is_main_slot_open.send_replace(true);
+        let further_slots =
+            JoinSet::from_iter((1..SLOT_COUNT).map(|slot| self.clone().run_further_slot(slot, node.id)));
+        let result = self.run_connection(MAIN_SLOT, node).await;
+        self.is_main_slot_open.send_replace(false);
+        further_slots.join_all().await;
+        result
+    }
+
+    /// Opens a connection in `slot` once the backlog and the link justify it. It stays to the end, so that a slow
+    /// replica gets only the segments that it has time for. Returns after the main connection.
+    async fn run_further_slot(self: Arc<Self>, slot: usize, main_node: NodeId) {
+        let mut delay = SLOT_CHECK_INTERVAL;
+        while tokio::time::timeout(delay, self.wait_until_main_slot_closes()).await.is_err() {
+            delay = SLOT_CHECK_INTERVAL;
+            if let Some(node) = self.choose_further_node(slot, main_node)
+                && let Err(error) = Box::pin(self.run_connection(slot, &node)).await
+            {
+                report_failure(&self.shared, &node, &error);
+                delay = FURTHER_RECONNECT_DELAY;
+            }
+        }
+    }
+
+    async fn wait_until_main_slot_closes(&self) {
+        let _ = self.is_main_slot_open.subscribe().wait_for(|is_open| !is_open).await;
+    }
+
+    /// Returns the replica for `slot`, if that slot should be opened now.
+    fn choose_further_node(&self, slot: usize, main_node: NodeId) -> Option<NodeContact> {
+        let is_link_fast = self.shared.pacer.lock().sum_windows() >= slot * WINDOW_BYTES_PER_SLOT;
+        let uplink = (is_link_fast && self.is_slot_needed(slot)).then(|| self.shared.uplink.lock())?;
+        let main_index = uplink.replicas.iter().position(|replica| replica.id == main_node)?;
+        let is_long = uplink.index.get_backlog_bytes() > slot as u64 * BACKLOG_BYTES_PER_SLOT;
+        is_long.then(|| uplink.replicas[(main_index + slot) % uplink.replicas.len()].clone())
+    }
+
+    /// Whether `slot` may take segments. Connections would compete for an upload limit, and add to an overload.
+    fn is_slot_needed(&self, slot: usize) -> bool {
+        let is_overloaded = || self.shared.uplink.lock().index.live_queue.credit_interval.is_some();
+        let has_limit = || self.shared.pacer.lock().get_limit().is_some();
+        slot == MAIN_SLOT || (!is_overloaded() && !has_limit() && *self.is_main_slot_open.borrow())
+    }
+
+    /// Uploads over one connection until nothing is left to send in `slot`.
+    async fn run_connection(&self, slot: usize, node: &NodeContact) -> io::Result<()> {
         let shared = &*self.shared;
         let last_progress = Arc::new(Mutex::new(Instant::now()));
         let mut platform = shared.platform.clone();
-        platform.network = Arc::new(PacedNetwork { shared: self.shared.clone(), last_progress: last_progress.clone() });
+        platform.network =
+            Arc::new(PacedNetwork { shared: self.shared.clone(), slot, last_progress: last_progress.clone() });
         let link = tokio::select! {
             biased;
             link = Link::connect(shared, &platform, node.clone(), Lane::Backlog, None) => link?,
-            () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
+            () = self.wait_until_suspected(node) => return Err(io::ErrorKind::TimedOut.into()),
+            () = self.wait_until_main_slot_closes() => return Ok(()),
         };
-        let mut session = Session { link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
-        shared.pacer.lock().set_backlog_active(true, Instant::now());
+        let mut session = BacklogSession { slot, link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
+        shared.pacer.lock().open_window(slot, Instant::now());
         shared.wake_live_lane.notify_one();
         let result = self.run_session(&mut session).await;
-        shared.pacer.lock().set_backlog_active(false, Instant::now());
+        shared.pacer.lock().close_window(slot);
+        for key in session.link.unanswered.iter().filter_map(|segment| segment.payload_key) {
+            shared.recording.lock().chain.payloads.defer_upload(key, Instant::now());
+        }
         let (mut uplink, now) = (shared.uplink.lock(), Instant::now());
         for key in session.link.unanswered.iter().flat_map(|segment| &segment.keys) {
             uplink.index.defer_segment(*key, now);
         }
         uplink.should_send_holdings = true;
+        if slot != MAIN_SLOT {
+            shared.wake_backlog_lane.notify_one();
+        }
         result
     }
 
@@ -166,8 +245,8 @@ impl BacklogLane {
         self.shared.uplink.lock().index.get_next_backlog_time(now).is_some_and(|time| time <= now)
     }
 
-    async fn run_session(&self, session: &mut Session) -> io::Result<()> {
-        let shared = &*self.shared;
+    async fn run_session(&self, session: &mut BacklogSession) -> io::Result<()> {
+        let (shared, slot) = (&*self.shared, session.slot);
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
             let now = Instant::now();
@@ -180,13 +259,20 @@ impl BacklogLane {
                 return Ok(());
             }
             // The next segment is chosen as late as possible, so that a prioritized window is next.
-            if can_send && link.is_flushed() && now >= link.retry_at {
-                if let Some(batch) = self.read_next_batch(credit_bytes).await {
-                    let recent_span = self.get_recent_span(&batch);
-                    shared.pacer.lock().start_segment(batch.get_byte_count(), recent_span, batch.is_expedited);
-                    session.link.send_batch(shared, batch, Instant::now());
-                } else if session.link.unanswered.is_empty() && !self.has_due_backlog() {
+            if !self.is_slot_needed(slot) {
+                if link.unanswered.is_empty() {
                     return Ok(());
+                }
+            } else if can_send && link.is_flushed() && now >= link.retry_at {
+                if let Some(batch) = self.read_next_batch(slot, credit_bytes).await {
+                    let recent_span = self.get_recent_span(&batch);
+                    shared.pacer.lock().start_segment(slot, batch.get_byte_count(), recent_span, batch.is_expedited);
+                    session.link.send_batch(shared, batch, Instant::now());
+                } else if !self.has_due_backlog() {
+                    let needs_connection = slot == MAIN_SLOT && self.send_payloads(session, credit_bytes).await;
+                    if session.link.unanswered.is_empty() && !needs_connection {
+                        return Ok(());
+                    }
                 }
             }
             let deadline = self.check_liveness(session, Instant::now())?;
@@ -196,7 +282,7 @@ impl BacklogLane {
             let message = tokio::select! {
                 biased;
                 message = session.link.exchange_frames() => message?,
-                () = shared.wake_backlog_lane.notified() => None,
+                () = shared.wake_backlog_lane.notified(), if slot == MAIN_SLOT => None,
                 () = &mut timer => None,
             };
             if let Some(message) = message {
@@ -205,7 +291,20 @@ impl BacklogLane {
         }
     }
 
-    fn handle_message(&self, session: &mut Session, message: &NodeMessage) -> io::Result<()> {
+    /// Sends the next pinned payload segment if there is credit. Returns whether a capture can still need the connection.
+    async fn send_payloads(&self, session: &mut BacklogSession, credit_bytes: usize) -> bool {
+        let shared = &self.shared;
+        if credit_bytes > 0
+            && let Some((key, segment)) = read_next_upload(shared).await
+        {
+            shared.pacer.lock().start_segment(session.slot, segment.bytes.len(), None, false);
+            session.link.send_payloads(shared, key, segment, Instant::now());
+        }
+        let is_due = get_next_upload_time(shared).is_some_and(|time| time <= Instant::now());
+        is_due || shared.recording.lock().chain.payloads.has_window()
+    }
+
+    fn handle_message(&self, session: &mut BacklogSession, message: &NodeMessage) -> io::Result<()> {
         let now = Instant::now();
         if session.link.handle_answer(&self.shared, message, now).is_some() {
             session.saved_at = now;
@@ -231,7 +330,7 @@ impl BacklogLane {
 
     /// Fails if the connection is dead, and returns when to check again. Time spent waiting for
     /// the pacer does not count against the node.
-    fn check_liveness(&self, session: &mut Session, now: Instant) -> io::Result<Instant> {
+    fn check_liveness(&self, session: &mut BacklogSession, now: Instant) -> io::Result<Instant> {
         let (link, last_progress) = (&mut session.link, *session.last_progress.lock());
         let silence = link.silent_since.map_or(Duration::ZERO, |since| now - since.max(last_progress));
         let is_suspected = link.time_request.is_some() && self.is_suspected(&link.node);
@@ -240,10 +339,11 @@ impl BacklogLane {
         } else {
             SILENCE_TIMEOUT
         };
+        let answer_timeout = if session.slot == MAIN_SLOT { ANSWER_TIMEOUT } else { FURTHER_ANSWER_TIMEOUT };
         let is_answer_lost = !link.unanswered.is_empty()
             && link
                 .segments_written_at
-                .is_some_and(|written_at| now > written_at.max(link.answered_at) + ANSWER_TIMEOUT);
+                .is_some_and(|written_at| now > written_at.max(link.answered_at) + answer_timeout);
         if silence > silence_timeout || is_answer_lost {
             return Err(io::ErrorKind::TimedOut.into());
         }
@@ -268,9 +368,9 @@ impl BacklogLane {
 
     /// Reads the next segment, and on a fast link those that the pacer lets follow it at once. Each read
     /// costs two thread switches, which would otherwise limit a robot to about 20 MB/s.
-    async fn read_next_batch(&self, credit_bytes: usize) -> Option<SegmentBatch> {
-        let shared = &*self.shared;
-        let byte_limit = credit_bytes.min(shared.pacer.lock().get_burst_bytes()).min(MAX_BATCH_BYTES);
+    async fn read_next_batch(&self, slot: usize, credit_bytes: usize) -> Option<SegmentBatch> {
+        let (shared, _spool_reader) = (&*self.shared, self.spool_reader.lock().await);
+        let byte_limit = credit_bytes.min(shared.pacer.lock().get_burst_bytes(slot)).min(MAX_BATCH_BYTES);
         loop {
             self.rebatch_next_journal().await;
             // This boot's anchor also dates the segments that were sealed before it arrived.

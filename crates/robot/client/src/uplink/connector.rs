@@ -2,14 +2,18 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use cbb_format::NodeId;
+use cbb_platform::{BoxedStream, Listener, Network};
 use cbb_protocol::robot::{Lane, NodeContact};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::link::{Link, report_failure};
+use super::link::{Link, SLOW_HANDSHAKE_DURATION, report_failure};
 use crate::shared::Shared;
 
 /// A second attempt starts when the first has taken this long, as it does with a paused node.
@@ -18,7 +22,7 @@ const MAX_PARALLEL_ATTEMPTS: usize = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 /// Standby connections are spread over this time, so they add nothing to a mass reconnect's peak.
 const STANDBY_DELAY: Duration = Duration::from_secs(3);
-/// How often a robot that is linked to neither tries its preferred replica again.
+/// How often a robot retries its preferred replica while neither of its two links is to that replica.
 const REBALANCE_DELAY: Duration = Duration::from_secs(60);
 
 /// Which connection the lane lacks.
@@ -31,6 +35,48 @@ pub(super) enum Demand {
     None,
 }
 
+/// Tells when a node's kernel has accepted the connection.
+struct ObservedNetwork {
+    network: Arc<dyn Network>,
+    has_connected: Notify,
+}
+
+#[async_trait]
+impl Network for ObservedNetwork {
+    async fn connect(&self, address: &str) -> io::Result<BoxedStream> {
+        self.network.connect(address).await.inspect(|_| self.has_connected.notify_one())
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.network.listen(address).await
+    }
+}
+
+/// Connects to `node`. Sets `has_stalled_handshake` while the node accepts the connection but delays the handshake.
+async fn connect_link(
+    shared: &Shared,
+    node: NodeContact,
+    position: Vec<u8>,
+    has_stalled_handshake: &AtomicBool,
+) -> io::Result<Box<Link>> {
+    let network = Arc::new(ObservedNetwork { network: shared.platform.network.clone(), has_connected: Notify::new() });
+    let mut platform = shared.platform.clone();
+    platform.network = network.clone();
+    let report_stalls = async {
+        network.has_connected.notified().await;
+        loop {
+            tokio::time::sleep(SLOW_HANDSHAKE_DURATION).await;
+            has_stalled_handshake.store(true, Ordering::Relaxed);
+            shared.wake_live_lane.notify_one();
+        }
+    };
+    tokio::select! {
+        biased;
+        result = Link::connect(shared, &platform, node, Lane::Live, Some(position)) => result,
+        result = report_stalls => result,
+    }
+}
+
 pub(super) struct Connector {
     attempts: JoinSet<(NodeContact, io::Result<Box<Link>>)>,
     attempted_nodes: Vec<NodeId>,
@@ -41,6 +87,7 @@ pub(super) struct Connector {
     next_attempt_at: Instant,
     /// Spreads the robots that know no placement yet over the configured nodes.
     seed_offset: usize,
+    has_stalled_handshake: Arc<AtomicBool>,
 }
 
 impl Connector {
@@ -53,7 +100,13 @@ impl Connector {
             demand: Demand::Primary,
             next_attempt_at: Instant::now(),
             seed_offset: shared.platform.generate_random::<u16>().into(),
+            has_stalled_handshake: Arc::default(),
         }
+    }
+
+    /// Returns whether, since the last call, a node has accepted a connection and delayed its handshake.
+    pub fn take_stalled_handshake(&self) -> bool {
+        self.has_stalled_handshake.swap(false, Ordering::Relaxed)
     }
 
     /// Ends the backoff.
@@ -126,10 +179,10 @@ impl Connector {
                 return Some(self.next_attempt_at);
             };
             self.attempted_nodes.push(node.id);
-            let (shared, position) = (shared.clone(), Some(position.to_vec()));
-            self.attempts.spawn(async move {
-                (node.clone(), Link::connect(&shared, &shared.platform, node, Lane::Live, position).await)
-            });
+            let (shared, position, is_stalled) =
+                (shared.clone(), position.to_vec(), self.has_stalled_handshake.clone());
+            self.attempts
+                .spawn(async move { (node.clone(), connect_link(&shared, node, position, &is_stalled).await) });
             self.next_attempt_at = now + PARALLEL_ATTEMPT_DELAY;
         }
         Some(self.next_attempt_at)

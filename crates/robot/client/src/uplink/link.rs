@@ -8,28 +8,42 @@ use std::time::Duration;
 
 use cbb_format::{ChainId, ChainRange, Compression, KeyId};
 use cbb_platform::Platform;
-use cbb_protocol::robot::{self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Throttle, Writer};
+use cbb_protocol::robot::{
+    self, Lane, LiveCredit, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, UploadReport, Writer,
+};
 use tokio::time::{Instant, timeout};
 
 use super::unknown_keys::{replace_lost_key_entry, reseal_segment};
+use crate::payloads::PayloadKey;
 use crate::shared::Shared;
-use crate::spool::{EncodedSegment, SegmentBatch, SegmentKey, merge_segments};
+use crate::spool::{EncodedSegment, LivePriority, SegmentBatch, SegmentKey, merge_segments};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
-/// A node whose handshake takes this long is presumed to throttle, until it answers a time request.
-const SLOW_HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
-/// A throttle with a longer interval shows a long queue.
-const LONG_THROTTLE_INTERVAL: Duration = Duration::from_secs(3);
+/// A node whose handshake takes this long is presumed to be overloaded, until it answers a time request.
+pub(super) const SLOW_HANDSHAKE_DURATION: Duration = Duration::from_secs(1);
+/// A credit with a longer interval shows a long queue.
+const LONG_CREDIT_INTERVAL: Duration = Duration::from_secs(3);
 const PRESUMED_BATCH_BYTES: NonZeroU32 = NonZeroU32::new(16 << 10).unwrap();
 const MAX_MESSAGE_DELAY: Duration = Duration::from_secs(8);
 /// An invalid segment is never discarded: the fault may have been in transit or in the node.
 const INVALID_RETRY_DELAY: Duration = Duration::from_secs(60);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// The same after a report without a latency, such as a robot's first.
+const EMPTY_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// Returns the credit to presume for a node that has needed `delay` for an answer or a handshake.
+fn presume_credit(delay: Duration) -> Option<LiveCredit> {
+    let interval_ms = delay.min(CONNECT_TIMEOUT).as_millis() as u16;
+    (delay >= SLOW_HANDSHAKE_DURATION).then_some(LiveCredit { interval_ms, batch_bytes: PRESUMED_BATCH_BYTES })
+}
 
 pub(super) struct SentSegment {
     /// The spool's segments that were merged into it.
     pub keys: Vec<SegmentKey>,
+    /// Set in place of `keys` for a payload segment.
+    pub payload_key: Option<PayloadKey>,
     chain: ChainId,
     range: ChainRange,
     /// The node's indexes of its copies.
@@ -40,6 +54,12 @@ pub(super) struct SentSegment {
     has_unsaved_predecessor: bool,
     pub byte_count: usize,
     pub sent_at: Instant,
+}
+
+impl SentSegment {
+    fn has_range(&self, chain: &ChainId, range: &ChainRange) -> bool {
+        (&self.chain, &self.range) == (chain, range)
+    }
 }
 
 pub(super) struct Link {
@@ -60,21 +80,22 @@ pub(super) struct Link {
     pub answered_at: Instant,
     /// The node is unavailable for segments before this time.
     pub retry_at: Instant,
-    /// The same for expedited segments, which a node that throttles the others still admits.
+    /// The same for urgent segments, which do not wait after the refusal of other segments.
     pub expedited_retry_at: Instant,
-    /// The node's present limit on live segments.
-    pub throttle: Option<Throttle>,
-    /// When the last throttled batch was sent, and how many of the throttle's intervals must follow it.
-    pub last_batch: (Instant, f64),
+    /// The node's present limit on live segments, if the node is overloaded.
+    pub credit: Option<LiveCredit>,
     /// The monotonic time and the instant of the unanswered time request.
     pub time_request: Option<(u64, Instant)>,
     pub time_requested_at: Instant,
+    report_at: Instant,
     /// Whether the last holdings on this connection had backlog.
     pub has_declared_backlog: bool,
     /// The duration of the last time request, or of the handshake.
     pub round_trip: Duration,
     /// The last position sent on this connection, if the node takes positions.
     pub presented_position: Option<Vec<u8>>,
+    /// The node's last placement and its arrival, if that does not name the node.
+    pub exclusion: Option<(u64, Vec<NodeContact>, Instant)>,
 }
 
 impl Link {
@@ -87,18 +108,12 @@ impl Link {
         position: Option<Vec<u8>>,
     ) -> io::Result<Box<Self>> {
         // Boxed, so that the lanes' tasks do not keep space for a handshake.
-        let connection = Box::pin(async {
-            let (identity, fleet) = (&shared.identity, shared.config.fleet);
-            match position.clone() {
-                Some(position) => robot::connect_with_position(platform, identity, &node, fleet, position).await,
-                None => Ok((robot::connect(platform, identity, &node, fleet, lane).await?, false)),
-            }
-        });
+        let (identity, fleet, name) = (&shared.identity, shared.config.fleet, &shared.config.name);
+        let connection =
+            Box::pin(robot::connect_with_name(platform, identity, &node, fleet, lane, name, position.clone()));
         let start = Instant::now();
         let ((reader, writer), takes_positions) = timeout(CONNECT_TIMEOUT, connection).await??;
         let now = Instant::now();
-        let presumed_throttle =
-            Throttle { interval_ms: (now - start).as_millis() as u16, batch_bytes: PRESUMED_BATCH_BYTES };
         Ok(Box::new(Self {
             node,
             lane,
@@ -114,13 +129,14 @@ impl Link {
             answered_at: now,
             retry_at: now,
             expedited_retry_at: now,
-            throttle: (now - start >= SLOW_HANDSHAKE_DURATION).then_some(presumed_throttle),
-            last_batch: (now, 0.0),
+            credit: presume_credit(now - start),
             time_request: None,
             time_requested_at: now,
+            report_at: now,
             has_declared_backlog: false,
             round_trip: now - start,
             presented_position: position.filter(|_| takes_positions),
+            exclusion: None,
         }))
     }
 
@@ -133,7 +149,21 @@ impl Link {
         let monotonic_time = shared.platform.clock.get_monotonic_time();
         self.send_message(&RobotMessage::TimeRequest { monotonic_time });
         (self.time_request, self.time_requested_at) = (Some((monotonic_time, now)), now);
+        self.send_report(shared, now);
         self.silent_since.get_or_insert(now);
+    }
+
+    /// Queues an [`UploadReport`] if one is due and the node's protocol has that message.
+    fn send_report(&mut self, shared: &Shared, now: Instant) {
+        if self.presented_position.is_none() || now < self.report_at {
+            return;
+        }
+        let latency = shared.uplink.lock().index.live_queue.take_mean_latency();
+        self.report_at = now + latency.map_or(EMPTY_REPORT_INTERVAL, |_| REPORT_INTERVAL);
+        self.send_message(&RobotMessage::Report(UploadReport {
+            latency_us: latency.map(|latency| latency.as_micros().try_into().unwrap_or(u32::MAX)),
+            heartbeat_interval_ms: shared.config.options.heartbeat_interval_ms.try_into().unwrap_or(u32::MAX),
+        }));
     }
 
     /// Merges the segments of `batch` as far as possible, and queues the results.
@@ -150,6 +180,7 @@ impl Link {
             });
             self.unanswered.push_back(SentSegment {
                 keys: keys.drain(..count).collect(),
+                payload_key: None,
                 chain: descriptor.chain,
                 range: descriptor.range,
                 indexes: first_index..self.sent_count,
@@ -160,6 +191,31 @@ impl Link {
                 sent_at: now,
             });
         }
+        self.start_writing(shared, now);
+    }
+
+    /// Queues the payload segment `key`.
+    pub fn send_payloads(&mut self, shared: &Shared, key: PayloadKey, segment: EncodedSegment, now: Instant) {
+        let EncodedSegment { descriptor, bytes } = segment;
+        self.unanswered.push_back(SentSegment {
+            keys: Vec::new(),
+            payload_key: Some(key),
+            chain: descriptor.chain,
+            range: descriptor.range,
+            indexes: self.sent_count..self.sent_count + 1,
+            is_expedited: false,
+            key_id: None,
+            has_unsaved_predecessor: false,
+            byte_count: bytes.len(),
+            sent_at: now,
+        });
+        self.uncounted_bytes += bytes.len();
+        self.sent_count += 1;
+        self.writer.queue_frame(&RobotMessage::Segment { is_expedited: false }, Some(bytes));
+        self.start_writing(shared, now);
+    }
+
+    fn start_writing(&mut self, shared: &Shared, now: Instant) {
         (self.is_flushed, self.segments_written_at) = (false, None);
         self.count_sent_bytes(shared);
         self.silent_since.get_or_insert(now);
@@ -173,23 +229,28 @@ impl Link {
         shared.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
-    pub fn get_throttle_interval(&self) -> Duration {
-        self.throttle.map_or(Duration::ZERO, |throttle| Duration::from_millis(throttle.interval_ms.into()))
+    /// Limits the credit if the node has been silent for as long as a slow handshake takes.
+    pub fn presume_overload_if_silent(&mut self, now: Instant) {
+        self.credit = self.credit.or_else(|| presume_credit(now - self.silent_since?));
     }
 
-    /// Whether the node throttles, and also answers late or has a long queue.
-    pub fn is_severely_throttled(&self) -> bool {
-        self.throttle.is_some()
-            && (self.round_trip >= SLOW_HANDSHAKE_DURATION || self.get_throttle_interval() > LONG_THROTTLE_INTERVAL)
+    pub fn get_credit_interval(&self) -> Duration {
+        self.credit.map_or(Duration::ZERO, |credit| Duration::from_millis(credit.interval_ms.into()))
+    }
+
+    /// Whether the node limits the credit, and also answers late or has a long queue.
+    pub fn is_severely_overloaded(&self) -> bool {
+        self.credit.is_some()
+            && (self.round_trip >= SLOW_HANDSHAKE_DURATION || self.get_credit_interval() > LONG_CREDIT_INTERVAL)
     }
 
     /// Returns the least time between two periodic messages. They would take all of a slow node's CPU.
     pub fn get_message_delay(&self) -> Duration {
-        (self.get_throttle_interval() / 2).min(MAX_MESSAGE_DELAY)
+        (self.get_credit_interval() / 2).min(MAX_MESSAGE_DELAY)
     }
 
-    pub fn has_unanswered_expedited_segment(&self) -> bool {
-        self.unanswered.iter().any(|segment| segment.is_expedited)
+    pub fn count_unanswered_segments(&self, priority: LivePriority) -> usize {
+        self.unanswered.iter().filter(|segment| segment.is_expedited == (priority == LivePriority::Urgent)).count()
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -230,10 +291,24 @@ impl Link {
         let mut saved_segment = None;
         match message {
             NodeMessage::Saved { chain, range, is_forked } => {
-                saved_segment = self.take_unanswered(now, |sent| (&sent.chain, &sent.range) == (chain, range));
+                saved_segment =
+                    self.take_unanswered(now, |sent| sent.has_range(chain, range) && sent.payload_key.is_none());
                 if let Some(segment) = &saved_segment {
                     self.discard_segment(shared, segment, *is_forked);
                 }
+            }
+            NodeMessage::PayloadsSaved { chain, range } => {
+                saved_segment =
+                    self.take_unanswered(now, |sent| sent.has_range(chain, range) && sent.payload_key.is_some());
+                if let Some(key) = saved_segment.as_ref().and_then(|segment| segment.payload_key) {
+                    shared.recording.lock().chain.payloads.remove_segment(key);
+                    shared.progress.notify_waiters();
+                }
+            }
+            NodeMessage::Capture { id, window, ranges } => {
+                let held = shared.recording.lock().chain.capture_payloads(*window, ranges);
+                self.send_message(&RobotMessage::HeldPayloads { id: *id, held });
+                shared.progress.notify_waiters();
             }
             NodeMessage::Refused { index, refusal, .. } => {
                 if let Some(segment) = self.take_unanswered(now, |sent| sent.indexes.contains(index)) {
@@ -243,10 +318,10 @@ impl Link {
             NodeMessage::Time { .. } => {
                 self.round_trip = self.time_request.take().map_or(self.round_trip, |(_, sent_at)| now - sent_at);
             }
-            NodeMessage::Throttle(throttle) => self.throttle = *throttle,
+            NodeMessage::LiveCredit(credit) => self.credit = *credit,
             NodeMessage::Prioritize { window } => {
                 shared.uplink.lock().index.prioritize_window(*window, now);
-                shared.pacer.lock().set_prioritized(true);
+                shared.pacer.lock().prioritize_windows();
                 shared.wake_backlog_lane.notify_one();
             }
             _ => {}
@@ -263,6 +338,9 @@ impl Link {
 
     fn discard_segment(&self, shared: &Shared, segment: &SentSegment, is_forked: bool) {
         let mut uplink = shared.uplink.lock();
+        if let Some(oldest_key) = segment.keys.first() {
+            uplink.index.live_queue.record_acknowledgement(*oldest_key, self.answered_at);
+        }
         let is_new = segment.keys.iter().filter(|key| uplink.index.mark_saved(**key)).count() > 0;
         uplink.upload_error = None;
         let is_new_fork = is_forked && segment.chain == shared.chain && !std::mem::replace(&mut uplink.is_forked, true);
@@ -300,6 +378,9 @@ impl Link {
                 true => shared.uplink.lock().index.mark_blocked(segment.keys[0]),
                 false => replace_lost_key_entry(shared, key_id),
             }
+        }
+        if let Some(key) = segment.payload_key {
+            shared.recording.lock().chain.payloads.defer_upload(key, retry_at);
         }
         let mut uplink = shared.uplink.lock();
         uplink.upload_error =

@@ -5,15 +5,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_format::NodeId;
 use cbb_format::system::Anchor;
 use cbb_platform::WorkClass;
 use cbb_protocol::robot::{Holdings, NodeContact, NodeMessage, RobotMessage};
 use tokio::time::{Instant, sleep_until};
 
 use super::connector::{Connector, Demand};
-use super::link::Link;
-use super::pacer::FAST_PROBE_INTERVAL;
+use super::link::{Link, SLOW_HANDSHAKE_DURATION};
 use super::position::StoredPosition;
+use crate::pacer::FAST_PROBE_INTERVAL;
 use crate::shared::Shared;
 use crate::spool::LivePriority;
 
@@ -29,34 +30,38 @@ const COALESCING_TIME: Duration = Duration::from_millis(50);
 const MAX_ANCHOR_DELAY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(75);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// The least hedge delay of a throttled link's segments, and the same in intervals of its throttle.
-const THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(30);
-const THROTTLED_HEDGE_INTERVAL_COUNT: u32 = 8;
-/// The least hedge delay of its time requests, and the same in its last round trips.
-const MIN_THROTTLED_HEDGE_DELAY: Duration = Duration::from_secs(2);
-const THROTTLED_HEDGE_ROUND_TRIP_COUNT: u32 = 3;
+/// The least hedge delay of segments under a limited credit, and the same in intervals of that credit.
+const OVERLOADED_HEDGE_DELAY: Duration = Duration::from_secs(30);
+const OVERLOADED_HEDGE_INTERVAL_COUNT: u32 = 8;
+/// The least hedge delay of time requests under a limited credit, and the same in the link's last round trips.
+const MIN_OVERLOADED_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const OVERLOADED_HEDGE_ROUND_TRIP_COUNT: u32 = 3;
 /// After a hedge, the lane returns to a more preferred replica no sooner than this.
 const RETURN_DELAY: Duration = Duration::from_secs(10);
+/// A node that denies being a replica for this long is believed, also against a later epoch. A rollback can lose epochs.
+const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is half-open if the node owes an answer and sends nothing for this long, plus
 /// four hedge delays and the transfer time.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for a node that throttles, which reads its sockets late. A handshake would only add to its load.
-const THROTTLED_SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same for an overloaded node, which reads its sockets late. A handshake would only add to its load.
+const OVERLOADED_SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A connection that answers time requests but no segment for this long has lost an answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 /// The rate, in bytes per second, below which a link counts as dead.
 const MIN_TRANSFER_RATE: f64 = 32e3;
 /// The rate, in bytes per second, below which a large segment counts as late.
 const HEDGE_TRANSFER_RATE: f64 = 500e3;
-/// The waits between throttled batches vary by this share, so that robots do not send in step.
-const THROTTLE_JITTER: f64 = 0.5;
 const MAX_UNANSWERED_BYTES: usize = 2 << 20;
-/// Consecutive expedited segments are merged up to this size.
-const MAX_EXPEDITED_BATCH_BYTES: usize = 64 << 10;
+/// Urgent segments are merged up to this size.
+const MAX_URGENT_BATCH_BYTES: usize = 64 << 10;
 /// An urgent segment is sent up to this limit, which is above the largest batch on top of the limit of the others.
 const MAX_UNANSWERED_URGENT_BYTES: usize = 3 * MAX_UNANSWERED_BYTES;
-/// A link that is this far behind gets only urgent segments. The others become backlog instead.
+/// A link whose oldest unanswered segment has this age gets only urgent segments. All other segments become backlog.
 const MAX_UNANSWERED_AGE: Duration = Duration::from_secs(5);
+/// A healthy node answers within this time and two round trips, of which the second allows for a growing queue on the link.
+const USUAL_ANSWER_DELAY: Duration = Duration::from_millis(100);
+/// Without a limited credit, a batch waits at most this long for a late answer. That is below the age at which segments become backlog.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The smoothed acknowledgement latency and its variation, as in RFC 6298.
 struct LatencyEstimate {
@@ -93,6 +98,13 @@ struct LiveLane {
     has_requested_final_anchor: bool,
     holdings_at: Option<Instant>,
     return_at: Instant,
+    /// When the last batch without an urgent event was sent.
+    batch_sent_at: Instant,
+    /// The time at which the latest saved segment was sent. An unanswered segment that was sent before this time is not
+    /// merely waiting in a queue.
+    saved_segment_sent_at: Instant,
+    /// The node of the newest link and the end of its handshake, until that node sends a message.
+    unanswered_hello: Option<(NodeId, Instant)>,
 }
 
 pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
@@ -111,6 +123,9 @@ pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
         has_requested_final_anchor: false,
         holdings_at: None,
         return_at: now,
+        batch_sent_at: now,
+        saved_segment_sent_at: now,
+        unanswered_hello: None,
         shared: shared.clone(),
     };
     let mut timer = std::pin::pin!(sleep_until(now));
@@ -143,16 +158,16 @@ async fn exchange_frames(link: &mut Option<Box<Link>>) -> io::Result<NodeMessage
     }
 }
 
-/// Returns how long a segment can wait in the queue of `link`'s node, or zero without a throttle.
-fn get_throttled_segment_delay(link: &Link) -> Duration {
-    let delay = THROTTLED_HEDGE_DELAY.max(link.get_throttle_interval() * THROTTLED_HEDGE_INTERVAL_COUNT);
-    link.throttle.map_or(Duration::ZERO, |_| delay)
+/// Returns how long a segment can wait in the queue of `link`'s node, or zero with unlimited credit.
+fn get_overloaded_segment_delay(link: &Link) -> Duration {
+    let delay = OVERLOADED_HEDGE_DELAY.max(link.get_credit_interval() * OVERLOADED_HEDGE_INTERVAL_COUNT);
+    link.credit.map_or(Duration::ZERO, |_| delay)
 }
 
-/// Returns how long a time request can wait in the socket of `link`'s node, or zero without a throttle.
-fn get_throttled_request_delay(link: &Link) -> Duration {
-    let delay = MIN_THROTTLED_HEDGE_DELAY.max(link.round_trip * THROTTLED_HEDGE_ROUND_TRIP_COUNT);
-    link.throttle.map_or(Duration::ZERO, |_| delay)
+/// Returns how long a time request can wait in the socket of `link`'s node, or zero with unlimited credit.
+fn get_overloaded_request_delay(link: &Link) -> Duration {
+    let delay = MIN_OVERLOADED_HEDGE_DELAY.max(link.round_trip * OVERLOADED_HEDGE_ROUND_TRIP_COUNT);
+    link.credit.map_or(Duration::ZERO, |_| delay)
 }
 
 /// The earliest time at which the lane has something to do.
@@ -186,11 +201,12 @@ impl LiveLane {
             self.connector.reset_backoff(now);
         }
         let mut deadline = Deadline { now, earliest: None };
+        self.presume_overload(&mut deadline);
         if self.should_change_primary(&mut deadline) {
             self.links.swap(0, 1);
             // What a standby last heard is old. The answer to the time request below corrects this.
             if let [Some(primary), Some(standby)] = &mut self.links {
-                primary.throttle = standby.throttle;
+                primary.credit = standby.credit;
             }
             self.return_at = now + RETURN_DELAY;
             self.announce_primary(now);
@@ -215,6 +231,16 @@ impl LiveLane {
             .min()
     }
 
+    /// Limits the credit of the silent links if a node has accepted a new connection, and delays its handshake or its
+    /// answer to `Hello`. The network then works, and the nodes have had no time to announce an overload. Closing the
+    /// silent links would add handshakes to that overload.
+    fn presume_overload(&mut self, deadline: &mut Deadline) {
+        let late_hello = self.unanswered_hello.take_if(|(_, since)| deadline.is_due(*since + SLOW_HANDSHAKE_DURATION));
+        if self.connector.take_stalled_handshake() || late_hello.is_some() {
+            self.links.iter_mut().flatten().for_each(|link| link.presume_overload_if_silent(deadline.now));
+        }
+    }
+
     fn get_demand(&self, deadline: &mut Deadline) -> Demand {
         match &self.links {
             [None, _] => Demand::Primary,
@@ -227,7 +253,7 @@ impl LiveLane {
                 Demand::Primary
             }
             // A handshake costs the cluster as much as hundreds of events.
-            [Some(primary), _] if primary.is_severely_throttled() => Demand::None,
+            [Some(primary), _] if primary.is_severely_overloaded() => Demand::None,
             [_, None] if self.shared.config.options.standby_connection => Demand::Standby,
             links if links.iter().flatten().all(|link| self.get_rank(&link.node) != Some(0)) => Demand::Preferred,
             _ => Demand::None,
@@ -244,19 +270,19 @@ impl LiveLane {
             .map(|segment| segment.sent_at + Duration::from_secs_f64(segment.byte_count as f64 / HEDGE_TRANSFER_RATE));
         let (request_time, delay) = (link.time_request.map(|(_, sent_at)| sent_at), self.latency.get_hedge_delay());
         let mut is_overdue = |time: Option<Instant>, delay| time.is_some_and(|time| deadline.is_due(time + delay));
-        match link.throttle {
+        match link.credit {
             None => is_overdue(segment_time.or(request_time), delay),
             // Segments wait in the node's queue, and a hedge would add to the cluster's load. Time requests do not wait.
             Some(_) => {
-                is_overdue(segment_time, get_throttled_segment_delay(link))
-                    || is_overdue(request_time, delay.max(get_throttled_request_delay(link)))
+                is_overdue(segment_time, get_overloaded_segment_delay(link))
+                    || is_overdue(request_time, delay.max(get_overloaded_request_delay(link)))
             }
         }
     }
 
     fn is_unreachable(&self, link: &Link, deadline: &mut Deadline) -> bool {
         let silent_since = link.time_request.map(|(_, sent_at)| sent_at).max(link.silent_since);
-        let delay = (self.latency.get_hedge_delay() * 4).max(get_throttled_request_delay(link));
+        let delay = (self.latency.get_hedge_delay() * 4).max(get_overloaded_request_delay(link));
         link.time_request.and(silent_since).is_some_and(|since| deadline.is_due(since + delay))
     }
 
@@ -283,8 +309,8 @@ impl LiveLane {
         let mut uplink = self.shared.uplink.lock();
         let is_hedge =
             self.links[1].as_ref().is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
-        uplink.index.live_queue.throttle_interval =
-            primary.and_then(|link| link.throttle.map(|_| link.get_throttle_interval()));
+        uplink.index.live_queue.credit_interval =
+            primary.and_then(|link| link.credit.map(|_| link.get_credit_interval()));
         uplink.hedge_count += u64::from(is_hedge);
         uplink.index.live_queue.requeue_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
         if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none() {
@@ -300,7 +326,7 @@ impl LiveLane {
             return;
         };
         let mut uplink = self.shared.uplink.lock();
-        uplink.index.live_queue.throttle_interval = primary.throttle.map(|_| primary.get_throttle_interval());
+        uplink.index.live_queue.credit_interval = primary.credit.map(|_| primary.get_credit_interval());
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
@@ -329,12 +355,28 @@ impl LiveLane {
             return false;
         };
         self.shared.uplink.lock().index.queue_source_list(now);
-        let batch_at = primary.last_batch.0 + primary.get_throttle_interval().mul_f64(primary.last_batch.1);
-        let batch_bytes = primary.throttle.map_or(MAX_UNANSWERED_BYTES, |throttle| throttle.batch_bytes.get() as usize);
-        // A throttled batch waits for the answer to the last, so it grows with the node's queue.
-        let is_answered = primary.throttle.is_none() || primary.unanswered.is_empty();
-        let (allowed_bytes, mut sent_bytes) =
-            (if is_answered && deadline.is_due(batch_at) { batch_bytes } else { 0 }, 0);
+        // A node can need seconds to announce an overload, and the small segments of that time would occupy it for longer.
+        // Beside this robot's backlog, the link's queue is the likely cause of a late answer, and waiting would add to it.
+        let oldest = primary.unanswered.iter().find(|segment| segment.sent_at > self.saved_segment_sent_at);
+        let is_answer_late = oldest.is_some_and(|segment| {
+            // A busy node also delays handshakes and time requests, so the last round trip would hide its lateness.
+            let pacer = self.shared.pacer.lock();
+            let round_trip = pacer.get_min_round_trip().min(primary.round_trip);
+            now > segment.sent_at + round_trip * 2 + USUAL_ANSWER_DELAY && pacer.sum_windows() == 0
+        });
+        // A batch waits for the answer to the last, so it grows with the node's queue. A robot that the node serves at
+        // once may send a second, so that an event does not wait for the write of a heartbeat.
+        let credit_bytes = match primary.credit {
+            None if is_answer_late && !deadline.is_due(self.batch_sent_at + MAX_BATCH_INTERVAL) => 0,
+            None => MAX_UNANSWERED_BYTES,
+            Some(credit)
+                if primary.count_unanswered_segments(LivePriority::Normal) > usize::from(credit.interval_ms == 0) =>
+            {
+                0
+            }
+            Some(credit) => credit.batch_bytes.get() as usize,
+        };
+        let mut sent_bytes = 0;
         let max_lengths = [false, true].map(|is_urgent| self.shared.pacer.lock().get_max_live_bytes(is_urgent));
         let get_max_length = |priority| max_lengths[usize::from(priority == LivePriority::Urgent)];
         if self.shared.uplink.lock().index.expire_large_segments(get_max_length) {
@@ -346,17 +388,17 @@ impl LiveLane {
         {
             let has_capacity = unanswered_bytes < MAX_UNANSWERED_BYTES
                 && deadline.is_due(self.shared.pacer.lock().get_live_send_time(false))
-                && (primary.throttle.is_some()
+                && (primary.credit.is_some()
                     || primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE));
             let max_bytes = match has_capacity && deadline.is_due(primary.retry_at) {
-                true => allowed_bytes.saturating_sub(sent_bytes),
+                true => credit_bytes.saturating_sub(sent_bytes),
                 false => 0,
             };
-            let can_expedite = deadline.is_due(primary.expedited_retry_at);
+            let can_expedite = deadline.is_due(primary.expedited_retry_at)
+                && (primary.credit.is_none() || primary.count_unanswered_segments(LivePriority::Urgent) == 0);
             // A node reads a connection in order, and a large frame may wait for its memory.
             let batch = [
-                (LivePriority::Urgent, MAX_EXPEDITED_BATCH_BYTES, can_expedite),
-                (LivePriority::Expedited, MAX_EXPEDITED_BATCH_BYTES, can_expedite && has_capacity),
+                (LivePriority::Urgent, MAX_URGENT_BATCH_BYTES, can_expedite),
                 (LivePriority::Normal, max_bytes, max_bytes > 0),
             ]
             .into_iter()
@@ -373,14 +415,12 @@ impl LiveLane {
                 ))
             });
             let Some((priority, batch)) = batch else { break };
-            let is_throttled = !batch.is_expedited && primary.throttle.is_some();
             sent_bytes += batch.get_byte_count();
+            if priority == LivePriority::Normal {
+                self.batch_sent_at = now;
+            }
             self.shared.pacer.lock().consume_live_bytes(batch.get_byte_count(), priority == LivePriority::Urgent, now);
             primary.send_batch(&self.shared, batch, now);
-            if is_throttled {
-                let jitter = THROTTLE_JITTER * (2.0 * self.shared.platform.generate_random::<f64>() - 1.0);
-                primary.last_batch = (now, (sent_bytes as f64 / batch_bytes as f64).max(1.0) + jitter);
-            }
         }
         sent_bytes > 0
     }
@@ -404,8 +444,8 @@ impl LiveLane {
         }
         let max_delay = match request_at == self.anchor_at && self.is_anchor_periodic {
             false => Duration::ZERO,
-            // Only a late time request makes a throttled link fail over.
-            true if primary.has_unanswered_expedited_segment() => MAX_ANCHOR_DELAY,
+            // Only a late time request makes a link with limited credit fail over.
+            true if primary.count_unanswered_segments(LivePriority::Urgent) > 0 => MAX_ANCHOR_DELAY,
             true => primary.get_message_delay().max(MAX_ANCHOR_DELAY),
         };
         let can_coalesce = has_sent_segment && now >= self.probed_at + FAST_PROBE_INTERVAL;
@@ -422,9 +462,9 @@ impl LiveLane {
             let oldest = link.unanswered.front();
             let transfer_seconds = oldest.map_or(0.0, |segment| segment.byte_count as f64 / MIN_TRANSFER_RATE);
             let allowance = hedge_delay * 4 + Duration::from_secs_f64(transfer_seconds);
-            let silence_timeout = link.throttle.map_or(SILENCE_TIMEOUT, |_| THROTTLED_SILENCE_TIMEOUT);
+            let silence_timeout = link.credit.map_or(SILENCE_TIMEOUT, |_| OVERLOADED_SILENCE_TIMEOUT);
             let silence_end = link.silent_since.map(|since| since + silence_timeout);
-            let timeout = ANSWER_TIMEOUT + get_throttled_segment_delay(link);
+            let timeout = ANSWER_TIMEOUT + get_overloaded_segment_delay(link);
             let answer_end = oldest.map(|segment| segment.sent_at.max(link.answered_at) + timeout);
             silence_end.into_iter().chain(answer_end).min().map(|end| end + allowance)
         };
@@ -445,9 +485,9 @@ impl LiveLane {
         self.connector.report_failure(&self.shared, link.node, error, now);
         if slot == 0 {
             self.links.swap(0, 1);
-            // Without the throttle, all that it held would become backlog. The next time answer corrects this.
+            // With unlimited credit, all waiting segments would become backlog. The next time answer corrects this.
             if let Some(primary) = &mut self.links[0] {
-                primary.throttle = link.throttle.or(primary.throttle);
+                primary.credit = link.credit.or(primary.credit);
             }
             self.announce_primary(now);
         }
@@ -455,19 +495,23 @@ impl LiveLane {
 
     fn add_link(&mut self, link: Option<Box<Link>>) {
         let Some(link) = link else { return };
-        if link.throttle.is_some() {
+        if link.credit.is_some() {
             self.connector.cancel_attempts();
         }
-        let rank = self.get_rank(&link.node);
+        let (node, rank) = (link.node.id, self.get_rank(&link.node));
         match &self.links {
             [None, _] => {
                 self.links[0] = Some(link);
                 self.announce_primary(Instant::now());
             }
             [_, Some(standby)]
-                if standby.time_request.is_none() && (rank.is_none() || rank > self.get_rank(&standby.node)) => {}
+                if standby.time_request.is_none() && (rank.is_none() || rank > self.get_rank(&standby.node)) =>
+            {
+                return;
+            }
             _ => self.links[1] = Some(link),
         }
+        self.unanswered_hello = Some((node, Instant::now()));
     }
 
     fn handle_result(&mut self, slot: usize, result: io::Result<NodeMessage>) {
@@ -475,14 +519,21 @@ impl LiveLane {
         let Some(link) = &mut self.links[slot] else {
             return;
         };
+        self.unanswered_hello.take_if(|(node, _)| *node == link.node.id);
         let message = match result {
             Ok(message) => message,
             Err(error) => return self.close_link(slot, &error, now),
         };
+        if let NodeMessage::Placement { epoch, replicas } = &message {
+            let is_excluded = replicas.iter().all(|replica| replica.id != link.node.id);
+            link.exclusion = is_excluded.then(|| (*epoch, replicas.clone(), now));
+        }
+        let lasting_exclusion = link.exclusion.take_if(|(.., since)| now >= *since + EXCLUSION_TIMEOUT);
         let time_request = link.time_request;
         if let Some(segment) = link.handle_answer(&self.shared, &message, now) {
             // The answer of a node that was paused says nothing about the current primary.
             let latency = now - segment.sent_at;
+            self.saved_segment_sent_at = self.saved_segment_sent_at.max(segment.sent_at);
             self.latency.add_sample(if slot == 0 { latency } else { latency.min(self.latency.get_hedge_delay() * 2) });
             self.connector.report_success(&link.node);
             if let Some(other_link) = &mut self.links[1 - slot] {
@@ -514,6 +565,10 @@ impl LiveLane {
                 self.handle_anchor(anchor, now);
             }
             _ => {}
+        }
+        if let Some((epoch, replicas, _)) = lasting_exclusion {
+            self.placement_epoch = 0;
+            self.handle_placement(epoch, replicas, now);
         }
     }
 

@@ -5,10 +5,8 @@ mod connector;
 mod link;
 mod live;
 mod paced_stream;
-mod pacer;
 mod position;
 mod unknown_keys;
 
 pub(crate) use backlog::run_backlog_lane;
 pub(crate) use live::run_live_lane;
-pub(crate) use pacer::Pacer;

@@ -19,9 +19,10 @@ const MAX_SLEEP: Duration = Duration::from_millis(250);
 /// A handshake and a few small segments pass at once.
 const UNPACED_BYTES: usize = 4096;
 
-/// Opens the backlog lane's connection.
+/// Opens one connection of the backlog lane.
 pub(super) struct PacedNetwork {
     pub shared: Arc<Shared>,
+    pub slot: usize,
     /// When the connection last accepted bytes or waited for the pacer.
     pub last_progress: Arc<Mutex<Instant>>,
 }
@@ -32,6 +33,7 @@ impl Network for PacedNetwork {
         Ok(Box::new(PacedStream {
             stream: self.shared.platform.network.connect(address).await?,
             shared: self.shared.clone(),
+            slot: self.slot,
             last_progress: self.last_progress.clone(),
             timer: Box::pin(sleep_until(Instant::now())),
             written_bytes: 0,
@@ -46,6 +48,7 @@ impl Network for PacedNetwork {
 struct PacedStream {
     stream: BoxedStream,
     shared: Arc<Shared>,
+    slot: usize,
     last_progress: Arc<Mutex<Instant>>,
     timer: Pin<Box<Sleep>>,
     written_bytes: usize,
@@ -58,7 +61,7 @@ impl PacedStream {
         }
         loop {
             let now = Instant::now();
-            let allowance = self.shared.pacer.lock().get_backlog_allowance(context.waker(), now);
+            let allowance = self.shared.pacer.lock().get_backlog_allowance(self.slot, context.waker(), now);
             match allowance {
                 Ok(byte_count) => return Poll::Ready(byte_count),
                 Err(retry_at) => self.timer.as_mut().reset(retry_at.min(now + MAX_SLEEP)),
@@ -104,7 +107,7 @@ impl AsyncWrite for PacedStream {
         if self.written_bytes >= UNPACED_BYTES {
             let mut pacer = self.shared.pacer.lock();
             let probe_interval = pacer.get_probe_interval();
-            pacer.consume_backlog_bytes(byte_count, now);
+            pacer.consume_backlog_bytes(self.slot, byte_count, now);
             if pacer.get_probe_interval() != probe_interval {
                 self.shared.wake_live_lane.notify_one();
             }

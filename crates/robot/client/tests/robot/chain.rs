@@ -160,7 +160,10 @@ async fn dates_an_event_back_or_declares_its_span() {
     robot.shutdown(SECOND).await.unwrap();
     machine.drain().await;
     let entries = &cluster.lock_store().verify_chain(machine.chain)[first_sequence..][..expected.len()];
-    assert_eq!(Vec::from_iter(entries.iter().map(|it| (it.event_type.as_str(), it.header.monotonic_time))), expected);
+    assert_eq!(
+        Vec::from_iter(entries.iter().map(|entry| (entry.event_type.as_str(), entry.header.monotonic_time))),
+        expected
+    );
     assert!(
         matches!(entries[5].system_event, Some(SystemEvent::Loss { first_monotonic_time, .. }) if first_monotonic_time == loss_start)
     );
@@ -183,7 +186,7 @@ async fn states_the_delay_of_an_event_that_cannot_be_dated_back() {
     assert_eq!(robot.get_status().overflow_entry_count, 0);
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
     let entries = cluster.lock_store().verify_chain(machine.chain);
-    let delays = entries.iter().map(|it| (it.header.sequence, it.header.flags.delay.to_nanoseconds()));
+    let delays = entries.iter().map(|entry| (entry.header.sequence, entry.header.flags.delay.to_nanoseconds()));
     assert_eq!(Vec::from_iter(delays.filter(|&(_, delay_ns)| delay_ns > 0)), expected_delays);
 }
 
@@ -215,8 +218,8 @@ async fn list_recorded_entries(record: impl AsyncFnOnce(&Robot)) -> Vec<String> 
     let entries = cluster.lock_store().verify_chain(machine.chain);
     let entries = entries[start..end]
         .iter()
-        .filter(|it| !["cbb.loss:", "cbb.watermark"].iter().any(|prefix| it.event_type.starts_with(prefix)));
-    entries.map(|it| format!("{} {}", it.event_type, it.zone).trim_end().into()).collect()
+        .filter(|entry| !["cbb.loss:", "cbb.watermark"].iter().any(|prefix| entry.event_type.starts_with(prefix)));
+    entries.map(|entry| format!("{} {}", entry.event_type, entry.zone).trim_end().into()).collect()
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    Beacon, ChainId, ChainRange, DecodedSegment, Hash, Header, KeyId, NodeId, PublicKey, Segment, SigningKey,
-    TimeInterval,
+    Beacon, ChainId, ChainRange, DecodedSegment, Hash, Header, KeyId, NodeId, PublicKey, Segment, SequenceSet,
+    SigningKey, TimeInterval,
 };
 use cbb_platform::{Clock, InlineExecutor, Platform, TokioClock};
-use cbb_protocol::robot::{self, Holdings, Lane, NodeContact, NodeMessage, Refusal, RobotMessage, Throttle};
+use cbb_protocol::robot::{self, Holdings, Lane, LiveCredit, NodeContact, NodeMessage, Refusal, RobotMessage};
 use cbb_protocol::{Mesh, RobotConnection};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -46,9 +46,17 @@ pub enum Answer {
 pub struct Store {
     pub entries: BTreeMap<(ChainId, u64), SavedEntry>,
     pub segments: Vec<(Lane, Segment)>,
-    /// The size of all segments that asked to pass the throttle.
+    /// The size of all segments that were sent as urgent.
     pub expedited_bytes: usize,
     pub holdings: Vec<Holdings>,
+    /// The digests that the deferred entries have, and the payloads that have arrived, by sequence.
+    pub deferred_digests: BTreeMap<u64, Hash>,
+    pub deferred_payloads: BTreeMap<u64, Vec<u8>>,
+    /// The range of each payload segment, in the order of their arrival.
+    pub payload_ranges: Vec<ChainRange>,
+    /// Sent with the next answer to a time request on the live lane.
+    pub capture: Option<NodeMessage>,
+    pub held_payloads: Vec<(ChainId, SequenceSet)>,
     /// The backlog that each node was last told of.
     pub declared_backlog_bytes: BTreeMap<NodeId, u64>,
     pub time_request_count: usize,
@@ -58,8 +66,8 @@ pub struct Store {
     pub answer: Answer,
     pub replicas: Vec<NodeContact>,
     pub epoch: u64,
-    /// Sent with each answer to a time request.
-    pub throttle: Option<Throttle>,
+    /// Sent with each answer to a time request. The answer to a normal live segment waits for its interval.
+    pub credit: Option<LiveCredit>,
     /// Sent to each of these robots when it connects.
     pub windows: BTreeMap<PublicKey, TimeInterval>,
     keys: BTreeMap<KeyId, PublicKey>,
@@ -101,7 +109,13 @@ impl Store {
         }
         let mut previous_hash = segment.previous_hash;
         for (entry, &hash) in decoded.iter_entries().zip(decoded.get_hashes()) {
-            let system_event = SystemEvent::decode(entry.event_type, entry.payload.get_bytes().unwrap()).unwrap();
+            assert_eq!(entry.payload.get_bytes().is_none(), entry.header.flags.deferred);
+            if entry.header.flags.deferred {
+                self.deferred_digests
+                    .insert(entry.header.sequence, entry.payload.compute_digest(entry.header.sequence));
+            }
+            let system_event =
+                SystemEvent::decode(entry.event_type, entry.payload.get_bytes().unwrap_or_default()).unwrap();
             if let Some(SystemEvent::Key { public_key }) = system_event {
                 self.keys.insert(public_key.get_id(), public_key);
             }
@@ -121,7 +135,26 @@ impl Store {
         Ok((decoded.get_chain(), decoded.get_range()))
     }
 
+    /// Saves `bytes` if they are a payload segment.
+    fn save_payloads(&mut self, bytes: Bytes) -> Option<NodeMessage> {
+        let (segment, mut decoded) = (Segment::parse(bytes).ok()?, DecodedSegment::default());
+        decoded.decode(&segment).ok().filter(|()| decoded.has_deferred_payload())?;
+        if !segment.seals.is_empty() || !decoded.has_only_deferred_payloads() {
+            self.errors.push(format!("payload segment {} is invalid", segment.sequences));
+        }
+        for entry in decoded.iter_entries().filter(|entry| entry.header.flags.deferred) {
+            self.deferred_payloads.insert(entry.header.sequence, entry.payload.get_bytes()?.to_vec());
+        }
+        self.payload_ranges.push(decoded.get_range());
+        Some(NodeMessage::PayloadsSaved { chain: segment.chain, range: decoded.get_range() })
+    }
+
     fn answer_segment(&mut self, bytes: Bytes, lane: Lane, index: u64) -> Option<NodeMessage> {
+        if self.answer == Answer::Saved
+            && let Some(answer) = self.save_payloads(bytes.clone())
+        {
+            return Some(answer);
+        }
         let result = match self.answer {
             Answer::Unavailable => Err(Refusal::Unavailable { cause: "overloaded".into(), retry_after_ms: 200 }),
             _ => self.save_segment(bytes, lane),
@@ -197,8 +230,18 @@ async fn serve_robot(
     let public_key = connection.public_key;
     let (mut reader, mut writer) = robot::split_connection(connection.stream);
     let (mut lane, mut segment_count) = (Lane::Live, 0);
+    let mut delayed_replies = std::collections::VecDeque::<(Instant, NodeMessage)>::new();
     loop {
-        let frame = reader.read_frame().await?;
+        let reply_at = delayed_replies.front().map(|(reply_at, _)| *reply_at);
+        let frame = tokio::select! {
+            biased;
+            frame = reader.read_frame() => frame?,
+            () = async { tokio::time::sleep_until(reply_at.unwrap()).await }, if reply_at.is_some() => {
+                writer.queue_frame(&delayed_replies.pop_front().unwrap().1, None);
+                writer.flush().await?;
+                continue;
+            }
+        };
         let mut replies = Vec::new();
         {
             let mut store = store.lock();
@@ -214,20 +257,29 @@ async fn serve_robot(
                 RobotMessage::Segment { .. } if store.replicas.iter().all(|replica| replica.id != id) => {}
                 RobotMessage::Segment { is_expedited } => {
                     store.expedited_bytes += if is_expedited { frame.attachment.len() } else { 0 };
-                    replies.extend(store.answer_segment(frame.attachment, lane, segment_count));
+                    let reply = store.answer_segment(frame.attachment, lane, segment_count);
+                    match store.credit.filter(|_| lane == Lane::Live && !is_expedited) {
+                        Some(credit) => {
+                            let reply_at = Instant::now() + Duration::from_millis(credit.interval_ms.into());
+                            delayed_replies.extend(reply.map(|reply| (reply_at, reply)));
+                        }
+                        None => replies.extend(reply),
+                    }
                     segment_count += 1;
                 }
                 RobotMessage::TimeRequest { monotonic_time } => {
                     store.time_request_count += 1;
+                    replies.extend(store.capture.take_if(|_| lane == Lane::Live));
                     let (now, error) = (clock.get_wall_time(), Duration::from_millis(1).as_nanos() as i64);
                     let time = TimeInterval { earliest: now - error, latest: now + error };
-                    replies.push(NodeMessage::Throttle(store.throttle));
+                    replies.push(NodeMessage::LiveCredit(store.credit));
                     replies.push(NodeMessage::Time {
                         request_monotonic_time: monotonic_time,
                         time: Some((Beacon::new(id, time, &key), time)),
                     });
                 }
-                RobotMessage::Position(_) => {}
+                RobotMessage::Position(_) | RobotMessage::Name(_) | RobotMessage::Report(_) => {}
+                RobotMessage::HeldPayloads { held, .. } => store.held_payloads = held,
                 RobotMessage::Holdings(holdings) => {
                     store.declared_backlog_bytes.insert(id, holdings.backlog_bytes);
                     store.holdings.push(holdings);

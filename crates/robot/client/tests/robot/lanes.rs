@@ -150,6 +150,23 @@ async fn returns_to_its_replicas_after_a_node_named_only_removed_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn follows_a_placement_with_an_earlier_epoch_after_a_rollback() {
+    let cluster = FakeCluster::start().await;
+    let robot = TestRobot::enroll(&cluster, 1).start();
+    for (epoch, index) in [(9, 4), (1, 0)] {
+        cluster.set_all_node_states(HostState::Killed);
+        {
+            let mut store = cluster.lock_store();
+            (store.epoch, store.replicas) = (epoch, vec![cluster.nodes[index].clone()]);
+        }
+        sleep(SECOND).await;
+        cluster.set_all_node_states(HostState::Up);
+        robot.record(&create_event(b"brake")).unwrap();
+        tokio::time::timeout(60 * SECOND, robot.wait_until_saved()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn backs_off_while_no_node_answers() {
     let cluster = FakeCluster::start().await;
     cluster.set_all_node_states(HostState::Killed);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cbb_client::{Robot, RobotOptions};
 use cbb_format::{SequenceRange, TimeInterval};
 use cbb_platform::Clock;
+use cbb_protocol::robot::Lane;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -17,6 +18,7 @@ use crate::fixture::*;
 const SECOND: Duration = Duration::from_secs(1);
 const UPLINK_BYTES_PER_SECOND: f64 = 1e6;
 const ROBOT_COUNT: u64 = 12;
+const LONG_BACKLOG_EVENT_COUNT: u64 = 1000;
 /// What one robot's live lane sends, with seals and TLS.
 const LIVE_BYTES_PER_SECOND: f64 = 23e3;
 
@@ -203,4 +205,50 @@ async fn sends_a_large_event_once_within_the_limit_and_lets_urgent_ones_pass() {
         assert!(list_latencies(&cluster, &[urgent])[0] < SECOND && latencies[1] > 140 * SECOND, "{latencies:?}");
         assert!(robot.get_status().sent_bytes < 4_000_000);
     }
+}
+
+/// Starts a robot with 100 MB of backlog. A round trip of 44 ms and a credit of 1 MiB limit each connection to 24 MB/s.
+async fn start_with_long_backlog() -> (FakeCluster, Robot) {
+    let cluster = FakeCluster::start().await;
+    cluster.network.0.lock().extra_one_way_delay = Duration::from_millis(20);
+    let mut robot = TestRobot::enroll(&cluster, 1).open();
+    for index in 0..LONG_BACKLOG_EVENT_COUNT {
+        robot.record(&create_event(&generate_payload(index, 100_000))).unwrap();
+    }
+    robot.flush().unwrap();
+    (cluster, robot.start(Arc::new(())))
+}
+
+async fn wait_for_backlog_below(robot: &Robot, byte_count: u64) {
+    while robot.get_status().backlog_bytes >= byte_count {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_a_long_backlog_faster_than_one_connection_can() {
+    let (cluster, robot) = start_with_long_backlog().await;
+    wait_for_backlog_below(&robot, 70_000_000).await;
+    let start = Instant::now();
+    wait_for_backlog_below(&robot, 40_000_000).await;
+    let bytes_per_second = 30e6 / start.elapsed().as_secs_f64();
+    robot.wait_until_saved().await;
+    let store = cluster.lock_store();
+    let received_bytes: usize = store.segments.iter().map(|(_, segment)| segment.get_bytes().len()).sum();
+    println!("bytes_per_second={bytes_per_second:.0} received_bytes={received_bytes}");
+    assert!(bytes_per_second > 36e6 && received_bytes < 101_000_000);
+    assert!(store.verify_chain(robot.get_chain()).len() as u64 > LONG_BACKLOG_EVENT_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_replica_holds_no_part_of_a_long_backlog() {
+    let (cluster, robot) = start_with_long_backlog().await;
+    wait_for_backlog_below(&robot, 80_000_000).await;
+    let backlog_lane_count = cluster.lock_store().lanes.iter().filter(|lane| **lane == Lane::Backlog).count();
+    assert!(backlog_lane_count >= 3, "backlog_lane_count={backlog_lane_count}");
+    cluster.set_node_state(cluster.nodes[2].id, HostState::Paused);
+    let start = Instant::now();
+    robot.wait_until_saved().await;
+    assert!(start.elapsed() < 5 * SECOND, "elapsed={:?}", start.elapsed());
+    assert!(cluster.lock_store().verify_chain(robot.get_chain()).len() as u64 > LONG_BACKLOG_EVENT_COUNT);
 }

@@ -66,7 +66,7 @@ async fn marks_each_segment_from_a_power_cut_until_an_event_names_the_zone() {
     }
     machine.drain().await;
     let entries = cluster.lock_store().verify_chain(machine.chain);
-    let types = Vec::from_iter(entries.iter().map(|it| it.event_type.trim_start_matches("cbb."))).join(" ");
+    let types = Vec::from_iter(entries.iter().map(|entry| entry.event_type.trim_start_matches("cbb."))).join(" ");
     let types = types.replace("unconfirmed_zone", "marker").replace(" sources", "").replace(" watermark", "");
     assert_eq!(Vec::from_iter(types.split(" boot ").skip(1).take(runs.len())), runs.map(|(.., expected)| expected));
 }

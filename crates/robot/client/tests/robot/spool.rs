@@ -320,7 +320,7 @@ async fn salvages_the_unsealed_tail_after_a_damaged_segment() {
     let segment = open_spool().iter_sealed_segments().last().unwrap().unwrap().bytes.unwrap();
     for (path, _) in machine.disk.list_files() {
         let bytes = machine.disk.read_file(&path).unwrap();
-        if let Some(offset) = bytes.windows(segment.len()).position(|it| it == segment) {
+        if let Some(offset) = bytes.windows(segment.len()).position(|window| window == segment) {
             machine.disk.flip_bit(&path, (offset + segment.len() / 2) as u64);
         }
     }
@@ -352,15 +352,15 @@ async fn salvages_the_unsealed_tail_without_keys_or_writes() {
     machine.cut_power(1);
     drop(robot);
 
-    let mut wreck = machine.clone();
-    wreck.replace_disk(machine.disk.copy_after_power_loss(1));
-    wreck.disk.remove_file(&get_robot_directory().join("identity.key")).unwrap();
-    wreck.disk.lock_faults().operations_until_power_loss = Some(1);
-    let spool = SalvagedSpool::open(&wreck.platform, get_robot_directory()).unwrap();
+    let mut destroyed_robot = machine.clone();
+    destroyed_robot.replace_disk(machine.disk.copy_after_power_loss(1));
+    destroyed_robot.disk.remove_file(&get_robot_directory().join("identity.key")).unwrap();
+    destroyed_robot.disk.lock_faults().operations_until_power_loss = Some(1);
+    let spool = SalvagedSpool::open(&destroyed_robot.platform, get_robot_directory()).unwrap();
     assert_eq!(spool.iter_sealed_segments().last().unwrap().unwrap().sequences.last, sealed.sequence);
     let tail = Segment::parse(spool.get_unsealed_tail().unwrap().bytes.unwrap()).unwrap();
     assert_eq!((tail.previous_hash, tail.sequences.last, tail.seals.len()), (sealed.token.hash, last_sequence, 0));
-    assert_eq!(wreck.disk.lock_faults().operations_until_power_loss, Some(1));
+    assert_eq!(destroyed_robot.disk.lock_faults().operations_until_power_loss, Some(1));
 
     // A robot that does boot again seals the same tail.
     machine.drain().await;
@@ -419,7 +419,8 @@ async fn skips_the_number_of_a_boot_that_a_full_disk_never_stored() {
     machine.disk.lock_faults().capacity_bytes = None;
     machine.drain().await;
     machine.drain().await;
-    let mut boots = Vec::from_iter(cluster.lock_store().list_chain(machine.chain).iter().map(|it| it.header.boot));
+    let mut boots =
+        Vec::from_iter(cluster.lock_store().list_chain(machine.chain).iter().map(|entry| entry.header.boot));
     boots.dedup();
     assert_eq!(boots, [0, 1, 3, 4]);
 }

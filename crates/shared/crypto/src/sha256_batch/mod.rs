@@ -2,7 +2,7 @@
 //!
 //! Messages are sorted by length, so that 16 neighbours fill the AVX-512 lanes for about the same
 //! number of blocks. What remains when too few lanes are active runs on the SHA extensions, two
-//! streams at a time to hide their latency. `journal/simd-hashing.md` has the measurements.
+//! streams at a time to hide their latency. `journal/decisions/simd-hashing.md` has the measurements.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;

@@ -135,6 +135,7 @@ impl SegmentBuilder {
             (header.flags.urgent, row_flags::URGENT),
             (header.flags.retained, row_flags::RETAINED),
             (header.flags.observed, row_flags::OBSERVED),
+            (header.flags.deferred, row_flags::DEFERRED),
             (matches!(entry.payload, Payload::Salted { .. }), row_flags::SALTED),
             (matches!(entry.payload, Payload::Redacted { .. }), row_flags::REDACTED),
         ]

@@ -8,8 +8,8 @@ use crate::{Entry, FormatError, SALT_RUN_LENGTH, SequenceRange, SequenceSet};
 /// Returns the entries that share a salt seed with one of `ranges`.
 pub fn widen_to_salt_runs<'a>(ranges: impl IntoIterator<Item = &'a SequenceRange>) -> SequenceSet {
     let get_run_start = |sequence| sequence / SALT_RUN_LENGTH * SALT_RUN_LENGTH;
-    let widen = |it: &SequenceRange| {
-        SequenceRange::new(get_run_start(it.first), get_run_start(it.last) + (SALT_RUN_LENGTH - 1))
+    let widen = |range: &SequenceRange| {
+        SequenceRange::new(get_run_start(range.first), get_run_start(range.last) + (SALT_RUN_LENGTH - 1))
     };
     ranges.into_iter().map(widen).collect()
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{Segment, row_flags};
 use crate::codec::Reader;
 use crate::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES, MAX_SEGMENT_SUBJECTS, MAX_SUBJECTS};
-use crate::system::SystemEvent;
+use crate::system::{SystemEvent, is_redactable_type};
 use crate::{
     ChainId, ChainRange, Citation, Entry, EntryDelay, EntryFlags, FormatError, Hash, Header, Name, Payload, Pose, Salt,
     SaltSeed, SequenceRange, Token, TokenSignature,
@@ -74,12 +74,6 @@ fn read_reference<'a, T>(
 }
 
 impl DecodedSegment {
-    /// Decodes everything, recomputes the hashes, and checks the order of the entries and that the
-    /// seals match them. The caller checks the seals' signatures.
-    pub fn decode(&mut self, segment: &Segment) -> Result<(), FormatError> {
-        super::decode_batch(&[segment], std::slice::from_mut(self)).remove(0)
-    }
-
     /// Decodes the headers and payloads, without hashing or checking anything.
     pub fn decode_unverified(&mut self, segment: &Segment) -> Result<(), FormatError> {
         self.decode_headers(segment)?;
@@ -132,6 +126,7 @@ impl DecodedSegment {
                 urgent: is_set(row_flags::URGENT),
                 retained: is_set(row_flags::RETAINED),
                 observed: is_set(row_flags::OBSERVED),
+                deferred: is_set(row_flags::DEFERRED),
                 delay: EntryDelay((flags >> row_flags::DELAY_SHIFT) as u8),
             };
             if is_set(row_flags::NEW_BOOT) {
@@ -289,9 +284,27 @@ impl DecodedSegment {
         &self.payload_bytes
     }
 
-    /// Whether any payload is redacted.
+    /// Whether any payload is redacted that is not deferred.
     pub fn has_redaction(&self) -> bool {
         !self.redacted_digests.is_empty()
+            && self
+                .rows
+                .iter()
+                .any(|row| matches!(row.disclosure, Disclosure::Redacted(_)) && !row.header.flags.deferred)
+    }
+
+    /// Whether the segment has the bytes of a deferred payload, which only a payload segment may have.
+    pub fn has_deferred_payload(&self) -> bool {
+        self.rows.iter().any(|row| row.header.flags.deferred && !matches!(row.disclosure, Disclosure::Redacted(_)))
+    }
+
+    /// Whether the segment has every deferred payload of its entries, and no other payload that can be redacted.
+    pub fn has_only_deferred_payloads(&self) -> bool {
+        self.iter_entries().filter(|entry| is_redactable_type(entry.event_type)).all(|entry| match entry.payload {
+            Payload::Seeded { .. } => false,
+            Payload::Salted { .. } => entry.header.flags.deferred,
+            Payload::Redacted { .. } => !entry.header.flags.deferred,
+        })
     }
 
     /// Returns the distinct event types.

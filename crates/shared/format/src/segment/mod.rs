@@ -35,5 +35,6 @@ pub mod row_flags {
     pub const REDACTED: u64 = 1 << 12;
     /// The position of the 8 bits of an [`EntryDelay`](crate::EntryDelay).
     pub const DELAY_SHIFT: u32 = 13;
-    pub const ALL: u64 = (1 << (DELAY_SHIFT + u8::BITS)) - 1;
+    pub const DEFERRED: u64 = 1 << (DELAY_SHIFT + u8::BITS);
+    pub const ALL: u64 = 2 * DEFERRED - 1;
 }

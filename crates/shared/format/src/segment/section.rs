@@ -16,14 +16,14 @@ const MIN_COMPRESSED_HEADER_BYTES: usize = 2048;
 /// zstd takes its fast copy paths only while this much space remains after the output.
 const OUTPUT_SLACK_BYTES: usize = 64;
 /// A reused buffer keeps this capacity or [`MAX_CAPACITY_FACTOR`] times its content. Otherwise each would
-/// grow to the largest section that it ever held (`journal/archive.md`).
+/// grow to the largest section that it ever held (`journal/decisions/archive.md`).
 const RETAINED_BUFFER_BYTES: usize = 32 << 10;
 const MAX_CAPACITY_FACTOR: usize = 4;
 
 /// How a segment is compressed. A section that would not shrink is stored as it is.
 ///
 /// Literals of payloads are never Huffman-coded: that would save 1% to 6% of the bytes, and add a
-/// quarter to two thirds to the time of every decompression (`journal/codec-and-dictionary.md`).
+/// quarter to two thirds to the time of every decompression (`journal/decisions/codec-and-dictionary.md`).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Compression {
     None,
@@ -133,6 +133,9 @@ impl Section {
         let stored = segment.get(self.stored.clone()).ok_or(FormatError::Truncated { field })?;
         if output.capacity() > RETAINED_BUFFER_BYTES.max(self.raw_length * MAX_CAPACITY_FACTOR) {
             *output = Vec::new();
+        } else if output.capacity() < self.raw_length + OUTPUT_SLACK_BYTES {
+            // Growing the buffer would copy its old contents.
+            *output = Vec::with_capacity((self.raw_length + OUTPUT_SLACK_BYTES).max(2 * output.capacity()));
         }
         output.clear();
         output.reserve(self.raw_length + OUTPUT_SLACK_BYTES);

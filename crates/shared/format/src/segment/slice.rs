@@ -10,7 +10,10 @@ pub fn slice_segment(segment: &Segment, sequences: SequenceRange, previous_hash:
     let mut decoded = DecodedSegment::default();
     decoded.decode_unverified(segment)?;
     let mut builder = SegmentBuilder::new(segment.chain, sequences.first, previous_hash);
-    decoded.iter_entries().filter(|it| sequences.contains(it.header.sequence)).for_each(|it| builder.push_entry(&it));
-    segment.seals.iter().filter(|it| sequences.contains(it.body.sequence)).for_each(|it| builder.push_seal(it));
+    decoded
+        .iter_entries()
+        .filter(|entry| sequences.contains(entry.header.sequence))
+        .for_each(|entry| builder.push_entry(&entry));
+    segment.seals.iter().filter(|seal| sequences.contains(seal.body.sequence)).for_each(|seal| builder.push_seal(seal));
     Ok(builder.finish(Compression::default()))
 }

@@ -180,3 +180,11 @@ impl DecodedSegment {
         }
     }
 }
+
+impl DecodedSegment {
+    /// Decodes everything, recomputes the hashes, and checks the order of the entries and that the
+    /// seals match them. The caller checks the seals' signatures.
+    pub fn decode(&mut self, segment: &Segment) -> Result<(), FormatError> {
+        decode_batch(&[segment], std::slice::from_mut(self)).remove(0)
+    }
+}

@@ -34,7 +34,7 @@ impl OpensslAuthority {
         self.run_openssl("ts -reply -config tsa.cnf -queryfile request.der")
     }
 
-    fn run_openssl(&self, arguments: &str) -> Vec<u8> {
+    pub fn run_openssl(&self, arguments: &str) -> Vec<u8> {
         let output = Command::new("openssl")
             .args(arguments.split_whitespace())
             .current_dir(self.0.path())

@@ -65,3 +65,21 @@ fn refuses_a_token_from_outside_the_validity_of_the_certificate() {
         }
     }
 }
+
+#[test]
+fn verifies_a_token_with_an_rsa_pss_signature() {
+    let authority = OpensslAuthority::new("rsa:2048", "signer_digest = sha256");
+    authority.answer_request(&build_timestamp_request(b"checkpoint"));
+    authority.run_openssl("ts -reply -config tsa.cnf -queryfile request.der -token_out -out token");
+    authority
+        .run_openssl("cms -verify -noverify -inform DER -in token -certfile certificate.pem -binary -out statement");
+    let other_certificate = load_certificate(&OpensslAuthority::new("rsa:2048", ""));
+    for (digest, salt_length) in [("sha256", "max"), ("sha384", "digest"), ("sha512", "20")] {
+        let token = authority.run_openssl(&format!(
+            "cms -sign -binary -nodetach -nocerts -md {digest} -econtent_type 1.2.840.113549.1.9.16.1.4 -in statement -outform DER \
+             -signer certificate.pem -inkey key.pem -keyopt rsa_padding_mode:pss -keyopt rsa_pss_saltlen:{salt_length}"
+        ));
+        load_certificate(&authority).verify_token(&token, b"checkpoint").unwrap();
+        assert!(other_certificate.verify_token(&token, b"checkpoint").is_err());
+    }
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +15,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID, RequestHeader, ResponseHeader, RpcError,
-    Shared, TrafficClass,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MeshState, PROTOCOL, REMOVAL_CALL_ID, RequestHeader, ResponseHeader,
+    RpcError, TrafficClass,
 };
 use crate::{FrameReader, FrameWriter, TlsIdentity};
 
@@ -26,6 +27,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection is replaced when a call times out and no response has arrived for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An overloaded node multiplies the timeouts of silence and of the TLS handshake by this. Its peers are slow too, and it
+/// saves nothing while its replication connections are closed.
+const OVERLOADED_TIMEOUT_FACTOR: u32 = 5;
+
+fn scale_timeout(shared: &MeshState, timeout: Duration) -> Duration {
+    if shared.is_overloaded.load(Ordering::Relaxed) { timeout * OVERLOADED_TIMEOUT_FACTOR } else { timeout }
+}
 
 /// An encoded response and its attachment.
 pub(super) type Reply = Result<(Bytes, Bytes), RpcError>;
@@ -71,7 +79,7 @@ impl Drop for PendingCall {
 }
 
 pub(super) fn start_call(
-    shared: &Arc<Shared>,
+    shared: &Arc<MeshState>,
     node: NodeId,
     channel: Channel,
     method: &'static str,
@@ -79,11 +87,46 @@ pub(super) fn start_call(
     attachment: Vec<Bytes>,
     timeout: Duration,
 ) -> BoxFuture<'static, Reply> {
-    let link = Arc::clone(shared.links.lock().entry((node, channel)).or_insert_with(|| {
-        let link = Arc::<Link>::default();
-        shared.spawn_connection(channel, run_link(shared.clone(), node, channel, link.clone()));
-        link
-    }));
+    let link = shared.links.lock().entry((node, channel)).or_insert_with(|| start_link(shared, node, channel)).clone();
+    queue_call(shared, link, (node, channel), method, body, attachment, timeout)
+}
+
+/// Calls `method` on the link to `node`. If there is no link, the call opens one, which other calls get only after
+/// its first response. They would otherwise fail with a connection attempt that began during a partition.
+pub(super) async fn probe_link(
+    shared: &Arc<MeshState>,
+    (node, channel): (NodeId, Channel),
+    method: &'static str,
+    timeout: Duration,
+) {
+    let shared_link = shared.links.lock().get(&(node, channel)).cloned();
+    let link = shared_link.unwrap_or_else(|| start_link(shared, node, channel));
+    let reply = queue_call(shared, link.clone(), (node, channel), method, Bytes::new(), Vec::new(), timeout).await;
+    let mut links = shared.links.lock();
+    if matches!(reply, Ok(_) | Err(RpcError::Rejected { .. })) && link.state.lock().failure.is_none() {
+        links.entry((node, channel)).or_insert_with(|| link.clone());
+    }
+    let is_shared = links.get(&(node, channel)).is_some_and(|current| Arc::ptr_eq(current, &link));
+    if !is_shared && link.state.lock().pending.is_empty() {
+        link.is_silent.notify_one();
+    }
+}
+
+fn start_link(shared: &Arc<MeshState>, node: NodeId, channel: Channel) -> Arc<Link> {
+    let link = Arc::<Link>::default();
+    shared.spawn_connection(channel, run_link(shared.clone(), node, channel, link.clone()));
+    link
+}
+
+fn queue_call(
+    shared: &MeshState,
+    link: Arc<Link>,
+    (node, channel): (NodeId, Channel),
+    method: &'static str,
+    body: Bytes,
+    attachment: Vec<Bytes>,
+    timeout: Duration,
+) -> BoxFuture<'static, Reply> {
     let (sender, receiver) = oneshot::channel();
     let mut state = link.state.lock();
     let is_full = state.queued_bytes > MAX_QUEUED_BYTES;
@@ -100,20 +143,21 @@ pub(super) fn start_call(
     link.has_calls.notify_one();
 
     let pending_call = PendingCall(link, id, channel.traffic_class);
-    let receiving = tokio::time::timeout(timeout, receiver);
+    let (receiving, silence_timeout) =
+        (tokio::time::timeout(timeout, receiver), scale_timeout(shared, SILENCE_TIMEOUT));
     Box::pin(async move {
         if let Ok(Ok(reply)) = receiving.await {
             return reply;
         }
         let link = &pending_call.0;
-        if link.state.lock().silent_since.is_some_and(|since| since.elapsed() >= SILENCE_TIMEOUT) {
+        if link.state.lock().silent_since.is_some_and(|since| since.elapsed() >= silence_timeout) {
             link.is_silent.notify_one();
         }
         Err(RpcError::Timeout { node, timeout })
     })
 }
 
-async fn run_link(shared: Arc<Shared>, node: NodeId, channel: Channel, link: Arc<Link>) {
+async fn run_link(shared: Arc<MeshState>, node: NodeId, channel: Channel, link: Arc<Link>) {
     let peer = shared.peers.read().get(&node).cloned();
     let error = match peer {
         None => RpcError::UnknownPeer(node),
@@ -135,20 +179,21 @@ async fn run_link(shared: Arc<Shared>, node: NodeId, channel: Channel, link: Arc
 
 /// Returns the identity of the key that this node's own contact lists first, unless that is the current key.
 /// After a rollback of the control state, the peers accept only that one.
-fn find_fallback_identity(shared: &Shared) -> Option<TlsIdentity> {
+fn find_fallback_identity(shared: &MeshState) -> Option<TlsIdentity> {
     let public_key = *shared.peers.read().get(&shared.node_id)?.public_keys.first()?;
     shared.keys.find_other_identity(&public_key)
 }
 
 async fn exchange_frames(
-    shared: &Shared,
+    shared: &MeshState,
     peer: &super::Peer,
     channel: Channel,
     link: &Link,
 ) -> io::Result<std::convert::Infallible> {
     let link_id = (peer.id, channel);
-    let connecting = async {
-        let stream = shared.platform.network.connect(&peer.address).await?;
+    let start = Instant::now();
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, shared.platform.network.connect(&peer.address)).await??;
+    let handshake = async {
         let was_unanswered = !shared.unanswered_links.lock().insert(link_id);
         let fallback = was_unanswered.then(|| find_fallback_identity(shared)).flatten();
         if fallback.is_some() {
@@ -156,7 +201,8 @@ async fn exchange_frames(
         }
         fallback.unwrap_or_else(|| shared.keys.get_identity()).connect(stream, PROTOCOL, &peer.public_keys).await
     };
-    let (input, output) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
+    let deadline = start + scale_timeout(shared, CONNECT_TIMEOUT);
+    let (input, output) = tokio::io::split(tokio::time::timeout_at(deadline, handshake).await??);
     let sending = async {
         let mut writer = FrameWriter::new(output);
         writer.queue_frame(&channel, None);
@@ -181,7 +227,7 @@ async fn exchange_frames(
             let frame = reader.read_frame().await?;
             let ResponseHeader { call_id, body } = frame.decode()?;
             if call_id == REMOVAL_CALL_ID {
-                shared.note_removal();
+                shared.record_removal();
                 continue;
             }
             let mut state = link.state.lock();

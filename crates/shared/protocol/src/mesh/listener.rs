@@ -16,8 +16,8 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MAX_REMOVED_NODE_FRAME_BYTES, PROTOCOL, REMOVAL_CALL_ID,
-    REMOVED_NODE_METHOD_PREFIX, RequestHeader, ResponseHeader, RobotConnection, Shared, TrafficClass,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MAX_REMOVED_NODE_FRAME_BYTES, MeshState, PROTOCOL, REMOVAL_CALL_ID,
+    REMOVED_NODE_METHOD_PREFIX, RequestHeader, ResponseHeader, RobotConnection, TrafficClass,
 };
 use crate::tls::{Acceptor, HelloRecord};
 use crate::{FrameReader, FrameWriter, robot};
@@ -28,7 +28,7 @@ const HANDSHAKE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An overloaded node pauses for this multiple of the duration of a robot's handshake, up to the maximum.
 const HANDSHAKE_PAUSE_FACTOR: u32 = 8;
 const MAX_HANDSHAKE_PAUSE: Duration = Duration::from_millis(250);
-/// A connection beyond this many unfinished handshakes closes one of them.
+/// The limit of unfinished handshakes. At the limit, a new connection closes one unfinished handshake.
 const MAX_CONCURRENT_HANDSHAKES: usize = 8192;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Unfinished handshakes that are closed when accepting fails, as it does without a free file descriptor.
@@ -40,7 +40,7 @@ const MIN_REQUEST_COST_BYTES: usize = 16 << 10;
 /// A connection without a request or response for this long is presumed half-open.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
+pub(super) async fn accept_connections(shared: Arc<MeshState>, mut listener: Box<dyn Listener>) {
     let acceptor = shared.keys.create_acceptor(&[PROTOCOL, robot::PROTOCOL, robot::VERSION_1_PROTOCOL]);
     let handshakes = ConnectionTable::default();
     let turns = Arc::new(Semaphore::new(shared.platform.executor.get_parallelism()));
@@ -92,7 +92,7 @@ async fn acquire_handshake_turn(turns: &Arc<Semaphore>, stream: &mut BoxedStream
 /// Ends the `turn` that began at `start` once the runtime has run its other tasks, and on an overloaded node after a pause.
 ///
 /// Agents of 0.1.0 reconnect whenever an answer is late, and their handshakes would leave no CPU for the answers.
-async fn release_handshake_turn(shared: &Shared, turn: OwnedSemaphorePermit, start: tokio::time::Instant) {
+async fn release_handshake_turn(shared: &MeshState, turn: OwnedSemaphorePermit, start: tokio::time::Instant) {
     tokio::task::yield_now().await;
     if shared.is_overloaded.load(Ordering::Relaxed) {
         let pause = (start.elapsed() * HANDSHAKE_PAUSE_FACTOR).min(MAX_HANDSHAKE_PAUSE);
@@ -101,7 +101,7 @@ async fn release_handshake_turn(shared: &Shared, turn: OwnedSemaphorePermit, sta
 }
 
 async fn route_connection(
-    shared: Arc<Shared>,
+    shared: Arc<MeshState>,
     acceptor: &Acceptor,
     turns: &Arc<Semaphore>,
     mut stream: BoxedStream,
@@ -158,7 +158,7 @@ struct Caller {
 
 impl Caller {
     /// Whether the key still has the rights with which it connected.
-    fn is_key_current(&self, shared: &Shared) -> bool {
+    fn is_key_current(&self, shared: &MeshState) -> bool {
         let is_peer =
             shared.peers.read().get(&self.node).is_some_and(|peer| peer.public_keys.contains(&self.public_key));
         is_peer != self.is_removed
@@ -166,7 +166,7 @@ impl Caller {
 }
 
 async fn serve_calls(
-    shared: Arc<Shared>,
+    shared: Arc<MeshState>,
     caller: Caller,
     traffic_class: TrafficClass,
     mut reader: robot::Reader,

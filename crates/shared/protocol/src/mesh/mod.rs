@@ -1,8 +1,9 @@
 //! Typed RPC between nodes, and the listener that nodes and robots share.
 //!
-//! Connections are opened on demand, one per peer and traffic class, so a node talks only to the peers that it needs.
+//! There is one connection per peer and traffic class. Those of queries stay open, and the others are opened on demand.
 
 mod caller;
+mod idle_links;
 mod listener;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,12 +24,16 @@ use tokio::runtime::Handle;
 
 use self::caller::Link;
 use crate::TlsStream;
+use crate::hedge::LateNodes;
 use crate::tls::KeyRing;
 
 /// The ALPN name of this protocol version.
 const PROTOCOL: &[u8] = b"cbb-node/4";
 /// The limit on one request or response, attachment included.
 const MAX_FRAME_BYTES: usize = 512 << 20;
+
+/// The reads of queries that take this long are logged with the target `slow_reads`.
+const SLOW_READ_DURATION: Duration = Duration::from_millis(30);
 
 /// In place of a method: the caller no longer waits for the call with this id.
 const CANCEL_METHOD: &str = "";
@@ -130,7 +135,7 @@ type HandlerResult = Result<(Bytes, Vec<Bytes>), String>;
 type Handler = Arc<dyn Fn(NodeId, &[u8], Bytes) -> BoxFuture<'static, HandlerResult> + Send + Sync>;
 type RobotHandler = Arc<dyn Fn(RobotConnection) + Send + Sync>;
 
-struct Shared {
+struct MeshState {
     platform: Platform,
     node_id: NodeId,
     keys: Arc<KeyRing>,
@@ -145,13 +150,14 @@ struct Shared {
     links: Mutex<BTreeMap<(NodeId, Channel), Arc<Link>>>,
     /// The links whose latest connection used the current key, and has had no response.
     unanswered_links: Mutex<BTreeSet<(NodeId, Channel)>>,
+    late_nodes: LateNodes,
     tasks: TaskGroup,
     /// The runtime that started the mesh.
     runtime: Handle,
 }
 
-impl Shared {
-    fn note_removal(&self) {
+impl MeshState {
+    fn record_removal(&self) {
         if !self.is_removed.swap(true, Ordering::Relaxed) {
             tracing::error!("this node has been removed from the cluster, and accepts no more events");
         }
@@ -191,13 +197,13 @@ fn encode_body(value: &impl Serialize) -> Bytes {
 
 /// A node's endpoint. Clones share it.
 #[derive(Clone)]
-pub struct Mesh(Arc<Shared>);
+pub struct Mesh(Arc<MeshState>);
 
 impl Mesh {
     /// Starts listening at `listen_address`.
     pub async fn start(platform: Platform, node_id: NodeId, key: SigningKey, listen_address: &str) -> io::Result<Self> {
         let listener = platform.network.listen(listen_address).await?;
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(MeshState {
             platform,
             node_id,
             keys: Arc::new(KeyRing::new(key)),
@@ -210,10 +216,12 @@ impl Mesh {
             robot_handler: RwLock::default(),
             links: Mutex::default(),
             unanswered_links: Mutex::default(),
+            late_nodes: LateNodes::default(),
             tasks: TaskGroup::default(),
             runtime: Handle::current(),
         });
         shared.tasks.spawn(listener::accept_connections(shared.clone(), listener));
+        shared.tasks.spawn(idle_links::keep_query_links_open(shared.clone()));
         Ok(Self(shared))
     }
 
@@ -227,6 +235,11 @@ impl Mesh {
     /// Returns this node's id.
     pub fn get_node_id(&self) -> NodeId {
         self.0.node_id
+    }
+
+    /// Returns what this node's reads have learned about slow nodes.
+    pub fn get_late_nodes(&self) -> &LateNodes {
+        &self.0.late_nodes
     }
 
     /// Returns the bound address.
@@ -245,8 +258,8 @@ impl Mesh {
     }
 
     /// Notes that this node has been removed from the cluster.
-    pub fn note_removal(&self) {
-        self.0.note_removal();
+    pub fn record_removal(&self) {
+        self.0.record_removal();
     }
 
     /// Whether this node has learned, since its start, that it has been removed. Its own control state never says so.
@@ -271,7 +284,7 @@ impl Mesh {
         *self.0.robot_handler.write() = Some(Arc::new(handler));
     }
 
-    /// Limits the share of the CPU that robots' handshakes get while `is_overloaded`.
+    /// While `is_overloaded`, limits the share of the CPU that robots' handshakes get, and waits longer for peers.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.0.is_overloaded.store(is_overloaded, Ordering::Relaxed);
     }
@@ -344,8 +357,13 @@ impl Mesh {
         } else {
             caller::start_call(&self.0, node, Channel::new(R::TRAFFIC_CLASS), R::METHOD, body, attachment, timeout)
         };
+        let started_at = tokio::time::Instant::now();
         async move {
             let (body, attachment) = reply.await?;
+            if R::TRAFFIC_CLASS.is_cancellable() && started_at.elapsed() >= SLOW_READ_DURATION {
+                let (byte_count, elapsed) = (body.len() + attachment.len(), started_at.elapsed());
+                tracing::debug!(target: "slow_reads", method = R::METHOD, %node, byte_count, ?elapsed, "a read was slow");
+            }
             let response = postcard::from_bytes(&body).map_err(|error| RpcError::Rejected {
                 node,
                 cause: format!("malformed {} response: {error}", R::METHOD),

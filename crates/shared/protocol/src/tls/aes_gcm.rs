@@ -1,4 +1,4 @@
-//! AES-128-GCM from the library that is faster on this processor (`journal/cipher-and-signature-cost.md`).
+//! AES-128-GCM from the library that is faster on this processor (`journal/decisions/cipher-and-signature-cost.md`).
 //!
 //! aws-lc uses the VAES instructions only with AVX-512, and ring only with AVX2.
 

@@ -1,5 +1,5 @@
 //! An established TLS connection. rustls's own stream copies each received byte four times and
-//! keeps buffers for an idle robot (`journal/backlog-path.md`). This one copies once and keeps none.
+//! keeps buffers for an idle robot (`journal/decisions/backlog-path.md`). This one copies once and keeps none.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};

@@ -1,5 +1,7 @@
 //! The mesh and the robot protocol, over loopback sockets.
 
+mod idle_links;
+mod overload;
 mod partition;
 
 use std::io::Write;

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::Instant;
 
-use super::acts::REQUEST_TIMEOUT;
+use super::admin_requests::REQUEST_TIMEOUT;
 use super::driver::Driver;
 use crate::administration::Disaster;
 use crate::cluster::{MachineImage, format_node_name};
@@ -69,8 +69,9 @@ impl Driver<'_> {
         change(&mut disaster);
         tracing::info!(?disaster);
         let mut truth = self.lock_truth();
-        let lost_act_count = truth.administration.acts.iter().filter(|act| disaster.can_lose(act)).count();
-        truth.count("acts in a lost period", lost_act_count);
+        let lost_request_count =
+            truth.administration.admin_requests.iter().filter(|admin_request| disaster.can_lose(admin_request)).count();
+        truth.count("acts in a lost period", lost_request_count);
         truth.administration.disasters.push(disaster);
     }
 
@@ -108,8 +109,9 @@ impl Driver<'_> {
             let is_first = self.lock_truth().administration.disasters.is_empty();
             let quiet_until = self.load.first_fault_at.min(self.get_time());
             let observed_until = if is_first { quiet_until - POSITION_DELAY_NS } else { i64::MIN };
-            self.record_disaster(lost_since, |it| {
-                (it.is_undetectable, it.observed_until) = (is_undetectable, observed_until)
+            self.record_disaster(lost_since, |disaster| {
+                (disaster.is_undetectable, disaster.observed_until, disaster.rolled_back_nodes) =
+                    (is_undetectable, observed_until, nodes)
             });
             self.count(match (is_whole_cluster, has_majority) {
                 (true, _) => "rollbacks of all nodes",
@@ -306,7 +308,8 @@ impl Driver<'_> {
         let node_count = (world.servers.len() - 3).max(if random.random_bool(0.5) { 1 } else { 2 });
         let nodes = list_replicas(random.random_range(0..3))?.into_iter().choose_multiple(random, node_count);
         let has_quorum = |robot: &usize| {
-            list_replicas(*robot).is_some_and(|replicas| replicas.iter().filter(|it| nodes.contains(it)).count() >= 2)
+            list_replicas(*robot)
+                .is_some_and(|replicas| replicas.iter().filter(|replica| nodes.contains(replica)).count() >= 2)
         };
         let robots = (0..world.robots.len()).filter(has_quorum).filter(|_| random.random_bool(0.8)).collect();
         Some((nodes, robots))
@@ -340,8 +343,10 @@ impl Driver<'_> {
         self.administer(2000..6000).await;
         if can_remove {
             let mut truth = self.lock_truth();
-            let events =
-                truth.events.iter().filter(|it| robots.contains(&it.robot) && it.saved_at > Some(removal_time));
+            let events = truth
+                .events
+                .iter()
+                .filter(|event| robots.contains(&event.robot) && event.saved_at > Some(removal_time));
             let event_count = events.count();
             truth.count("acknowledgements by removed nodes", event_count);
         }

@@ -9,7 +9,8 @@ use cbb_control_state::{ControlState, Robot};
 use cbb_format::NodeId;
 use cbb_platform::MemoryFileSystem;
 
-use super::driver::Driver;
+use super::driver::{Driver, RetentionRule};
+use crate::fleet::EVENT_TYPES;
 use crate::network::Cut;
 use crate::run::{Variant, run_schedule};
 use crate::simulation::{RECOVERY_TIMEOUT, Setup, Simulation};
@@ -32,8 +33,8 @@ fn get_member_state(driver: &mut Driver<'_>, index: usize) -> Arc<ControlState> 
     driver.get_server(index).get_node().expect("the node runs").control.get_state()
 }
 
-/// Switches off two replicas of the first robot's shard. Returns the driver, the robot and the indexes of the replicas.
-async fn stop_two_replicas(simulation: &mut Simulation) -> (Driver<'_>, Arc<Robot>, [usize; 3]) {
+/// Cuts off the robots with two replicas of the first robot's shard. Returns the driver, the robot and the indexes of the replicas.
+async fn cut_off_two_replicas(simulation: &mut Simulation) -> (Driver<'_>, Arc<Robot>, [usize; 3]) {
     assert_eq!(simulation.world.servers.len(), 6);
     let mut driver = Driver::new(simulation, false);
     (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.0);
@@ -45,6 +46,12 @@ async fn stop_two_replicas(simulation: &mut Simulation) -> (Driver<'_>, Arc<Robo
     let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).chain(replicas[..2].to_vec());
     let hosts = hosts.collect();
     driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+    (driver, robot, replicas)
+}
+
+/// Like [`cut_off_two_replicas`], and switches those replicas off.
+async fn stop_two_replicas(simulation: &mut Simulation) -> (Driver<'_>, Arc<Robot>, [usize; 3]) {
+    let (mut driver, robot, replicas) = cut_off_two_replicas(simulation).await;
     replicas[..2].iter().for_each(|index| driver.get_server(*index).switch_off());
     driver.run_load(Duration::from_secs(7)).await;
     (driver, robot, replicas)
@@ -74,6 +81,127 @@ async fn remove_two_replicas(simulation: &mut Simulation, second_declaration: Se
     }
     driver.change_membership(second, MembershipAction::DeclareLost).await.unwrap();
     check_import_after_removal(&mut driver, &[first, second], &robot, replicas).await;
+}
+
+/// An old image does not know what the lost replicas have acknowledged of the other branch.
+#[test]
+fn declaration_ends_the_wait_of_a_robot_unless_it_has_booted_from_an_old_image() {
+    for has_old_image in [false, true] {
+        let schedule = async move |simulation: &mut Simulation| {
+            let image = simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+            let (mut driver, robot, [first, second, survivor]) = stop_two_replicas(simulation).await;
+            for index in [first, second] {
+                driver.change_membership(index, MembershipAction::DeclareLost).await.unwrap();
+            }
+            if has_old_image {
+                driver.simulation.world.robots[0].restore_image(image).unwrap();
+                driver.simulation.world.robots[0].boot();
+            }
+            driver.simulation.world.fabric.set_cut(Cut::default());
+            driver.run_load(Duration::from_secs(30)).await;
+            assert_eq!(get_member_state(&mut driver, survivor).imports.has_robot(&robot), has_old_image);
+        };
+        let outcome = run_schedule(SEED, Variant::default(), Setup::default(), schedule);
+        assert_eq!(outcome.violations, [""; 0], "has_old_image={has_old_image}");
+    }
+}
+
+/// The lost replicas have the fork and its finding, and the start of the chain that followed it.
+#[test]
+fn declaration_of_a_chain_that_began_among_lost_replicas_ends_no_wait() {
+    let schedule = async |simulation: &mut Simulation| {
+        let image = simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+        let (mut driver, robot, [first, second, survivor]) = cut_off_two_replicas(simulation).await;
+        driver.run_load(Duration::from_secs(3)).await;
+        driver.simulation.world.robots[0].restore_image(image).unwrap();
+        for _ in 0..2 {
+            driver.simulation.world.robots[0].crash();
+            driver.simulation.world.robots[0].boot();
+            driver.run_load(Duration::from_secs(8)).await;
+        }
+        assert_ne!(driver.simulation.world.robots[0].running.as_ref().unwrap().get_chain(), robot.chains[0].id);
+        for index in [first, second] {
+            driver.get_server(index).switch_off();
+            driver.change_membership(index, MembershipAction::DeclareLost).await.unwrap();
+        }
+        driver.run_load(Duration::from_secs(10)).await;
+        driver.simulation.world.fabric.set_cut(Cut::default());
+        driver.run_load(Duration::from_secs(30)).await;
+        assert!(get_member_state(&mut driver, survivor).imports.has_robot(&robot));
+    };
+    assert_eq!(run_schedule(SEED, Variant::default(), Setup::default(), schedule).violations, [""; 0]);
+}
+
+/// The survivor cannot decide the declaration until the others are lost, and those acknowledge later entries.
+#[test]
+fn declaration_from_before_the_loss_of_replicas_ends_no_wait() {
+    let schedule = async |simulation: &mut Simulation| {
+        let (mut driver, robot, [first, second, survivor]) = cut_off_two_replicas(simulation).await;
+        let robot_hosts = Vec::from_iter(driver.simulation.world.robots.iter().map(|robot| robot.machine.host));
+        for cut_robots in [&robot_hosts[..], &[], &robot_hosts[..]] {
+            let hosts = cut_robots.iter().copied().chain([first, second]).collect();
+            driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+            driver.run_load(Duration::from_secs(8)).await;
+        }
+        for index in [first, second] {
+            driver.change_membership(index, MembershipAction::DeclareLost).await.unwrap();
+        }
+        driver.run_load(Duration::from_secs(30)).await;
+        assert!(get_member_state(&mut driver, survivor).imports.has_robot(&robot));
+    };
+    assert_eq!(run_schedule(SEED, Variant::default(), Setup::default(), schedule).violations, [""; 0]);
+}
+
+/// No sequence of a fork names one entry, so the nodes send every record.
+#[test]
+fn removed_nodes_hand_off_a_fork_with_expired_payloads() {
+    let schedule = async |simulation: &mut Simulation| {
+        let mut driver = Driver::new(simulation, false);
+        (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.0);
+        let image = driver.simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+        driver.run_load(Duration::from_secs(4)).await;
+        driver.simulation.world.robots[0].restore_image(image).unwrap();
+        driver.simulation.world.robots[0].boot();
+        driver.run_load(Duration::from_secs(4)).await;
+        driver.retention_rule = Some(RetentionRule { event_type: Some(EVENT_TYPES[0]), max_age_seconds: 1 });
+        driver.apply_retention().await.unwrap();
+        drop(driver);
+
+        let (mut driver, robot, replicas @ [first, second, survivor]) = cut_off_two_replicas(simulation).await;
+        driver.run_load(Duration::from_secs(7)).await;
+        for index in [first, second] {
+            driver.change_membership(index, MembershipAction::DeclareLost).await.unwrap();
+        }
+        check_import_after_removal(&mut driver, &[first, second], &robot, replicas).await;
+        driver.simulation.world.fabric.set_cut(Cut::default());
+        driver.run_load(Duration::from_secs(20)).await;
+        assert!(!get_member_state(&mut driver, survivor).imports.has_robot(&robot));
+    };
+    assert_eq!(run_schedule(SEED, Variant::default(), Setup::default(), schedule).violations, [""; 0]);
+}
+
+#[test]
+fn returned_node_ends_the_import_that_its_restart_interrupted() {
+    let schedule = async |simulation: &mut Simulation| {
+        let (mut driver, _, [first, second, survivor]) = stop_two_replicas(simulation).await;
+        for index in [first, second] {
+            driver.change_membership(index, MembershipAction::DeclareLost).await.unwrap();
+        }
+        let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).collect();
+        driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+        let (mut states, name) =
+            (driver.get_server(survivor).get_node().unwrap().control.subscribe(), format!("returned-{}", first + 1));
+        let mut switch_on_until = async |index, condition: &dyn Fn(&ControlState) -> bool, driver: &mut Driver<'_>| {
+            driver.get_server(index).switch_on();
+            driver.run_load_during(RECOVERY_TIMEOUT, states.wait_for(|state| condition(state))).await.unwrap().unwrap();
+        };
+        switch_on_until(first, &|state| state.imports.get(&name).is_some(), &mut driver).await;
+        driver.get_server(first).switch_off();
+        let has_only_own_import = |state: &ControlState| state.imports.iter().map(|(name, _)| name).eq([&*name]);
+        switch_on_until(second, &has_only_own_import, &mut driver).await;
+        switch_on_until(first, &|state| state.imports.iter().next().is_none(), &mut driver).await;
+    };
+    assert_eq!(run_schedule(SEED, Variant::default(), Setup::default(), schedule).violations, [""; 0]);
 }
 
 #[test]

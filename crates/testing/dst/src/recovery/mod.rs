@@ -2,11 +2,11 @@
 //!
 //! The schedule is sequential. Whenever it waits, the load continues with its events, faults and questions.
 
-mod acts;
+mod admin_requests;
 mod disasters;
 mod driver;
 mod gaps;
-mod lost_acts;
+mod lost_requests;
 mod repair;
 
 use cbb_platform::Clock;
@@ -41,7 +41,7 @@ pub async fn run_recovery(simulation: &mut Simulation) {
     } else {
         "runs without an archive"
     });
-    driver.prepare_acts().await;
+    driver.prepare_admin_requests().await;
     driver.run_scenario(scenario).await;
     finish_run(driver).await;
 }

@@ -11,13 +11,14 @@ use cbb_server::import::{ImportError, import_directory};
 use rand::seq::SliceRandom;
 
 use super::driver::Driver;
-use super::lost_acts::list_lost_acts;
+use super::lost_requests::list_lost_requests;
 use crate::checks::describe_event;
 use crate::cluster::{format_node_name, open_private_backend, parse_node_config};
 use crate::health::{check_health, check_nodes};
-use crate::investigator::{Defect, Question, Route};
+use crate::investigator::Defect;
 use crate::machine::Machine;
 use crate::network::IMPORT_HOST;
+use crate::question::{Question, Route};
 use crate::simulation::{RECOVERY_TIMEOUT, Simulation};
 use crate::site::{OTHER_SITE, SITE};
 use crate::truth::START_TIME;
@@ -30,8 +31,8 @@ impl Driver<'_> {
     pub async fn repair_cluster(&mut self) {
         self.suspend_faults();
         self.load.question_probability /= 2.0;
-        self.run_load_until(Self::note_removal).await;
-        self.run_load_until(async |driver| driver.check_lost_acts().await).await;
+        self.run_load_until(Self::record_removal).await;
+        self.run_load_until(async |driver| driver.check_lost_requests().await).await;
         let (mut disks, defect) = (std::mem::take(&mut self.abandoned_disks), self.simulation.investigator.defect);
         disks.shuffle(&mut self.simulation.random);
         for disk in disks.iter().filter(|_| !matches!(defect, Some(Defect::SkippedImports))) {
@@ -48,7 +49,7 @@ impl Driver<'_> {
     }
 
     /// Learns whether a removal that reported no success has taken effect.
-    async fn note_removal(&mut self) -> Result<(), String> {
+    async fn record_removal(&mut self) -> Result<(), String> {
         let Some(index) = self.unconfirmed_removal else { return Ok(()) };
         let member =
             self.simulation.world.iter_members().find_map(|server| server.get_node()).ok_or("no member runs")?;
@@ -95,7 +96,9 @@ impl Driver<'_> {
         let state = check_nodes(&self.simulation.world)?[0].control.get_state();
         let (fleet, world) = (self.simulation.fleet, &mut self.simulation.world);
         let is_connected = |robot: &cbb_client::Robot| robot.get_status().is_connected;
-        for robot in world.robots.iter_mut().filter(|it| it.running.as_ref().is_some_and(|it| !is_connected(it))) {
+        for robot in
+            world.robots.iter_mut().filter(|robot| robot.running.as_ref().is_some_and(|running| !is_connected(running)))
+        {
             robot.complete_enrollment(fleet, cbb_server::identity::list_seeds(&state), &[]);
             robot.boot();
             self.simulation.investigator.truth.lock().count("renewed contacts", 1);
@@ -132,7 +135,7 @@ async fn check_served_events(simulation: &Simulation, end_time: i64) -> Result<(
     let held_count = truth
         .events
         .iter()
-        .filter(|it| truth.is_held(it) && truth.expiry.is_some_and(|expiry| it.time < expiry.cutoff))
+        .filter(|event| truth.is_held(event) && truth.expiry.is_some_and(|expiry| event.time < expiry.cutoff))
         .count();
     truth.count("held events past their age", held_count);
     Ok(())
@@ -147,8 +150,8 @@ pub async fn check_repaired_cluster(simulation: &mut Simulation, client: &Client
     simulation.wait_until(async |simulation| check_served_events(simulation, end_time).await).await?;
     simulation.wait_until(async |simulation| simulation.check_recovery(end_time).await).await?;
     simulation
-        .wait_until(async |simulation| match list_lost_acts(simulation, client).await?.first() {
-            Some((node, act)) => Err(format!("after the imports, node {} lacks {act:?}", node + 1)),
+        .wait_until(async |simulation| match list_lost_requests(simulation, client).await?.first() {
+            Some((node, admin_request)) => Err(format!("after the imports, node {} lacks {admin_request:?}", node + 1)),
             None => Ok(()),
         })
         .await?;

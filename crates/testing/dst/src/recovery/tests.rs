@@ -6,18 +6,19 @@ use cbb_format::{FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, StoredRecor
 
 use super::driver::{Driver, RetentionRule};
 use super::finish_run;
-use crate::administration::ActKind;
+use crate::administration::AdminRequestKind;
 use crate::fleet::EVENT_TYPES;
-use crate::investigator::{Defect, Question, Route};
+use crate::investigator::Defect;
+use crate::question::{Question, Route};
 use crate::run::{Outcome, Variant, run_schedule};
 use crate::simulation::{Setup, Simulation};
-use crate::truth::START_TIME;
+use crate::truth::{START_TIME, format_robot_name};
 
 /// Applies retention around a hold, and then rolls all nodes back to before an enrolment and two revocations.
 async fn run_fixed_schedule(simulation: &mut Simulation) {
     let mut driver = Driver::new(simulation, false);
     (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.002);
-    driver.prepare_acts().await;
+    driver.prepare_admin_requests().await;
     driver.retention_rule = Some(RetentionRule { event_type: Some(EVENT_TYPES[0]), max_age_seconds: 1 });
     driver.run_load(Duration::from_secs(5)).await;
     driver.apply_retention().await.unwrap();
@@ -106,6 +107,38 @@ fn forked_robot_has_no_recorder_loss_after_its_longer_branch_is_imported() {
 }
 
 #[test]
+fn robot_whose_key_has_an_earlier_name_in_the_current_history_uploads_only_after_the_import() {
+    let setup = Setup { has_other_site: true, late_robot_count: 2, ..Setup::default() };
+    let outcome = run_schedule(1, Variant::default(), setup, async |simulation| {
+        let mut driver = Driver::new(simulation, false);
+        (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.002);
+        driver.run_load(Duration::from_secs(2)).await;
+        let (lost_since, nodes) = (driver.get_time(), 0..driver.simulation.world.servers.len());
+        let images = nodes.clone().map(|node| (node, driver.get_server(node).take_image(0))).collect();
+        let robot = driver.find_unused_robot().unwrap();
+        driver.enroll_new_robot().await.unwrap();
+        driver.run_load(Duration::from_secs(4)).await;
+
+        let (rollback_time, first_images) = (driver.get_time(), driver.install_images(images, lost_since));
+        nodes.clone().for_each(|node| driver.get_server(node).switch_on());
+        driver.run_load(Duration::from_secs(8)).await;
+        driver.accept_gaps().await;
+        driver.enroll_again(robot, 1).await.unwrap();
+        driver.run_load(Duration::from_secs(4)).await;
+
+        driver.install_images(first_images, rollback_time);
+        nodes.for_each(|node| driver.get_server(node).switch_on());
+        // A seal registers an unknown chain after 8 s.
+        driver.run_load(Duration::from_secs(15)).await;
+        let state = driver.get_server(0).get_node().unwrap().control.get_state();
+        assert_eq!(state.robots.get_by_name(&format_robot_name(robot)).unwrap().chains.len(), 1);
+        finish_run(driver).await;
+    });
+    assert_eq!(outcome.violations, [""; 0]);
+    assert_eq!(outcome.counts["reused keys"], 1);
+}
+
+#[test]
 fn entries_that_expired_on_an_imported_disk_are_no_recorder_loss() {
     let outcome = run_with_imports(async |driver| {
         driver.retention_rule = Some(RetentionRule { event_type: None, max_age_seconds: 1 });
@@ -131,9 +164,9 @@ fn hold_names_the_robots_whose_expired_payloads_are_not_imported_yet() {
             driver.hold_window(window.clone(), name).await.ok_or("no hold was created".to_owned())
         };
         driver.run_load_until(create_hold).await;
-        let kind = driver.lock_truth().administration.acts.last().unwrap().kind.clone();
+        let kind = driver.lock_truth().administration.admin_requests.last().unwrap().kind.clone();
         assert!(
-            matches!(&kind, ActKind::Hold { expired_robots, .. } if expired_robots.contains("robot-0")),
+            matches!(&kind, AdminRequestKind::Hold { expired_robots, .. } if expired_robots.contains("robot-0")),
             "{kind:?}"
         );
     });
@@ -170,7 +203,7 @@ fn finds_each_injected_defect_of_a_recovery() {
         (Defect::HiddenLoss, "P1: the stranded"),
         (Defect::UnmarkedEvents, "is not marked"),
         (Defect::AcceptedTokens, "accepts a token"),
-        (Defect::MissingHolds, "lacks Act { kind: Hold"),
+        (Defect::MissingHolds, "lacks AdminRequest { kind: Hold"),
         (Defect::MissingGaps, "and reports []"),
         (Defect::RevivedPayloads, "retention: the expired"),
         (Defect::IgnoredHolds, "is_held=true"),

@@ -33,6 +33,8 @@ struct Deliveries {
     gaps: Vec<StreamGap>,
     /// Whether the reader discards its second batch with events, to show that the check finds that.
     is_defective: bool,
+    /// A robot whose records the test has removed from every replica.
+    lost_robot: Option<String>,
 }
 
 impl Deliveries {
@@ -63,7 +65,12 @@ impl Deliveries {
         for gap in batch.gaps {
             let has_cause = match gap.reason {
                 GapReason::Expired => truth.expiry.is_some(),
-                GapReason::Restored | GapReason::LogUnreadable => !truth.administration.disasters.is_empty(),
+                GapReason::Restored | GapReason::LogUnreadable | GapReason::RecorderLoss => {
+                    !truth.administration.disasters.is_empty()
+                        || (gap.reason == GapReason::RecorderLoss
+                            && gap.robot.is_some()
+                            && gap.robot == self.lost_robot)
+                }
                 // A replica can log entries that are never acknowledged, and then lose its disk.
                 GapReason::Absent => true,
             };
@@ -84,7 +91,7 @@ impl Deliveries {
             let get_time = |text: &Option<String>| parse_time(text.as_ref().expect("the gap has a period")).unwrap();
             match gap.reason {
                 GapReason::Expired => has_sequence && truth.can_lack_header(event),
-                GapReason::Absent => has_sequence && has_disaster,
+                GapReason::Absent | GapReason::RecorderLoss => has_sequence && has_disaster,
                 GapReason::Restored | GapReason::LogUnreadable => {
                     get_time(&gap.from) <= saved_at + ACKNOWLEDGEMENT_DELAY_NS && event.time <= get_time(&gap.to)
                 }
@@ -162,9 +169,7 @@ fn run_with_readers(seed: u64, is_extended: bool, is_defective: bool) -> Outcome
 
 /// `CBB_STREAM_SEEDS=FIRST..END` replaces `seeds`, for a sweep or a replay.
 fn check_seeds(seeds: std::ops::Range<u64>, is_extended: bool) {
-    let parse_seeds =
-        |text: String| text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
-    let seeds = std::env::var("CBB_STREAM_SEEDS").map_or(seeds, |text| parse_seeds(text).expect("expected FIRST..END"));
+    let seeds = super::tests::read_seeds("CBB_STREAM_SEEDS").unwrap_or(seeds);
     let (mut counts, mut failures) = (BTreeMap::<_, u64>::new(), Vec::new());
     for seed in seeds {
         let outcome = run_with_readers(seed, is_extended, false);
@@ -213,6 +218,7 @@ fn logged_range_that_no_replica_holds_delays_no_other_and_arrives_when_it_return
         let request = StreamRequest { from: Some(format_time(START_TIME)), ..StreamRequest::default() };
         let (mut reader, mut deliveries) =
             (StreamReader::new(investigator.client.clone(), request, None), Deliveries::default());
+        deliveries.lost_robot = Some(format_robot_name(0));
         // Returns the robots whose events have arrived, the reasons of the gaps, and whether the stream is delayed.
         let mut read_for = async |seconds| {
             let (end, mut is_delayed) = (Instant::now() + Duration::from_secs(seconds), false);
@@ -226,8 +232,14 @@ fn logged_range_that_no_replica_holds_delays_no_other_and_arrives_when_it_return
             (robots, BTreeSet::from_iter(deliveries.gaps.iter().map(|gap| gap.reason)), is_delayed)
         };
         let other_robots = BTreeSet::from_iter(1..investigator.robot_count);
-        assert_eq!(read_for(5).await, (other_robots.clone(), [].into(), true));
-        assert_eq!(read_for(70).await, (other_robots, [GapReason::Absent].into(), false));
+        let (robots, reasons, is_delayed) = read_for(5).await;
+        assert_eq!((&robots, reasons.contains(&GapReason::Absent), is_delayed), (&other_robots, false, true));
+        // On a new connection, the robot declares that it has discarded these entries. That makes their loss a finding.
+        for is_paused in [true, false] {
+            world.robots[0].running.as_ref().unwrap().set_upload_paused(is_paused);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(read_for(70).await, (other_robots, [GapReason::Absent, GapReason::RecorderLoss].into(), false));
         source.replica.save_records(records).await.unwrap();
         read_for(15).await;
         assert_eq!(deliveries.check_completeness(&investigator.truth.lock()), Ok(()));

@@ -7,8 +7,8 @@ use rand::rngs::StdRng;
 use super::*;
 use crate::cluster::Server;
 use crate::faults::World;
-use crate::investigator::Route;
 use crate::machine::Machine;
+use crate::question::Route;
 
 const MOVE_DURATION: Duration = Duration::from_secs(2);
 /// Longer than a move of the shard, and shorter than the timeouts of a query.
@@ -70,4 +70,11 @@ fn query_outlasts_more_shard_moves_than_it_has_attempts() {
         }
     });
     assert_eq!(outcome.describe_failure(), None);
+}
+
+/// Returns the seeds of the environment variable `name`, which is `FIRST..END`.
+pub(super) fn read_seeds(name: &str) -> Option<std::ops::Range<u64>> {
+    let text = std::env::var(name).ok()?;
+    let seeds = text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    Some(seeds.expect("expected FIRST..END"))
 }

@@ -110,7 +110,10 @@ fn finds_a_search_that_lacks_matches() {
         // A run owes no match if its faults leave every searched robot incomplete.
         let variant = Variant { is_extended: true, defect: Some(defect) };
         let mut violations = (0..10).flat_map(|seed| run_variant(seed, variant).violations);
-        assert!(violations.any(|it| it.starts_with("search:") && it.contains(cause)), "no seed found {defect:?}");
+        assert!(
+            violations.any(|violation| violation.starts_with("search:") && violation.contains(cause)),
+            "no seed found {defect:?}"
+        );
     }
 }
 

@@ -1,6 +1,6 @@
 //! Compares the events of one answer with the truth.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use cbb_format::{ChainId, FindingKind};
@@ -8,11 +8,11 @@ use smallvec::SmallVec;
 
 use super::coverage::{self, Coverage};
 use super::order;
-use super::selection::{SavedSnapshot, Selection, get_clock_tolerance_ns};
+use super::selection::get_clock_tolerance_ns;
 use super::violation::{AuditResult, Check};
-use crate::plan::Plan;
+use crate::audit::context::{AuditContext, Listings};
+use crate::truth::RobotTruth;
 use crate::truth::event_log::{CitationTruth, EventId, EventTruth};
-use crate::truth::{FleetTruth, RobotTruth};
 
 /// Events decoded ahead when a robot's next listed event is not cached.
 const CACHED_EVENT_COUNT: usize = 256;
@@ -55,26 +55,10 @@ pub struct ListedCitation<'a> {
     pub status: &'a str,
 }
 
-/// The listed events of each boot, as (sequence, position in the answer) in answer order.
-pub type Listings = BTreeMap<(u32, u32), Vec<(u64, usize)>>;
-
 #[derive(Default)]
 struct BootCursor {
     cached_events: VecDeque<EventTruth>,
     listed: Vec<(u64, usize)>,
-}
-
-/// The inputs that all checks of one answer share.
-#[derive(Clone, Copy)]
-pub struct AuditContext<'a> {
-    /// The plan of the run.
-    pub plan: &'a Plan,
-    /// What happened.
-    pub truth: &'a FleetTruth,
-    /// What was asked.
-    pub selection: &'a Selection,
-    /// What was acknowledged before it was asked.
-    pub saved: &'a SavedSnapshot,
 }
 
 /// The audit of one answer. Pass it every event in order, then finish it.

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use cbb_evidence::{Answer, DecodeOptions, EvidenceError, Executor, Interval, TrustRoot, verify_bundle};
 
-use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
+use super::answer::{AnswerAudit, ListedCitation, ListedEvent};
 use super::coverage::{Coverage, MissingSpan};
 use super::violation::{AuditResult, Check};
+use crate::audit::context::AuditContext;
 
 /// Verifies `bundle` as a third party would, then compares its answer with the truth.
 pub fn audit_bundle(

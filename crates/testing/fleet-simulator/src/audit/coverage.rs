@@ -5,14 +5,15 @@ use std::ops::RangeInclusive;
 
 use cbb_format::SequenceSet;
 
-use super::answer::{AuditContext, Listings};
-use super::area::{AreaCounts, LocationKind, Visit, find_visit};
+use super::area::{Visit, find_visit};
 use super::selection::get_clock_tolerance_ns;
 use super::violation::{AuditResult, Check};
+use crate::audit::context::{AuditContext, Listings};
+use crate::audit::violation::{AreaCounts, LocationKind};
 use crate::truth::{RobotTruth, find_range};
 
 /// A robot must be covered once it is acknowledged this far beyond both ends of the window, plus
-/// the drift that has accumulated since.
+/// the drift that has accumulated since, and the uncertainty of its anchors.
 const COVERAGE_MARGIN_NS: i64 = 2_000_000_000;
 /// The reciprocal of that drift: twice the recorder's bound of 200 ppm, with slack.
 const DRIFT_DIVISOR: i64 = 2_000;
@@ -187,7 +188,9 @@ fn is_complete(robot: &RobotTruth, saved_boots: &[SequenceSet], window_ns: &Rang
         let Some(boot_span) = boot.events.get_time_span() else {
             return false;
         };
-        let margin_ns = COVERAGE_MARGIN_NS + (boot_span.end() - window_ns.start()).max(0) / DRIFT_DIVISOR;
+        // A stall of 3 s before the robot reads a time reply dates its next watermarks up to 3 s earlier.
+        let drift_ns = (boot_span.end() - window_ns.start()).max(0) / DRIFT_DIVISOR;
+        let margin_ns = COVERAGE_MARGIN_NS + drift_ns + robot.max_time_uncertainty_ns;
         let (from_ns, to_ns) = (window_ns.start() - margin_ns, window_ns.end() + margin_ns);
         let [before, after] = [from_ns, to_ns].map(|time_ns| boot.events.iter_times(time_ns..=i64::MAX).next());
         let is_disrupted =

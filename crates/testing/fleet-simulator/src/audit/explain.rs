@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 
 use cbb_api::query::{AncestorsResponse, EventRow, FoldRow, RelationResponse};
 
-use super::answer::AuditContext;
 use super::json::{ParseError, audit_rows, parse_time_ns};
 use super::selection::get_clock_tolerance_ns;
 use super::violation::{AuditResult, Check};
+use crate::audit::context::AuditContext;
 use crate::truth::BootTruth;
 use crate::truth::event_log::{CitationTruth, EventId, EventTruth};
 

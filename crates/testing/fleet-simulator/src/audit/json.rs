@@ -8,9 +8,10 @@ use cbb_api::query::{EventRow, IncompleteRow};
 use cbb_format::system::is_system_type;
 use serde::Deserialize;
 
-use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent, Listings};
+use super::answer::{AnswerAudit, ListedCitation, ListedEvent};
 use super::coverage::{Coverage, MissingSpan};
 use super::violation::AuditResult;
+use crate::audit::context::{AuditContext, Listings};
 
 /// Why a response could not be read.
 pub type ParseError = Box<dyn std::error::Error>;

@@ -4,6 +4,7 @@
 pub mod answer;
 pub mod area;
 pub mod bundle;
+pub mod context;
 pub mod coverage;
 mod explain;
 pub mod findings;

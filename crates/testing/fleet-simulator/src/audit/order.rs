@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use cbb_format::FindingKind;
 
-use super::answer::{AuditContext, Listings};
 use super::violation::{AuditResult, Check};
+use crate::audit::context::{AuditContext, Listings};
 use crate::truth::event_log::{CitationTruth, EventId};
 
 /// Checks each robot's own order. `listings` is in answer order.

@@ -7,13 +7,13 @@ use cbb_api::query::{
 use cbb_api::{ApiError, Client, Request, Response};
 use cbb_evidence::{Serial, TrustRoot};
 
-use super::answer::AuditContext;
 use super::bundle::audit_bundle;
 use super::explain::{audit_ancestors, audit_relation};
 use super::json::audit_query;
 use super::search::audit_search;
 use super::selection::Selection;
 use super::violation::{AuditResult, Check};
+use crate::audit::context::AuditContext;
 use crate::plan::Plan;
 use crate::truth::event_log::EventId;
 

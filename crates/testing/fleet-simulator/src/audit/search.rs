@@ -2,11 +2,11 @@
 
 use cbb_api::query::SearchResponse;
 
-use super::answer::AuditContext;
 use super::json::{ParseError, audit_rows, parse_time_ns};
 use super::region::{MARGIN_M, list_regions};
 use super::selection::get_clock_tolerance_ns;
 use super::violation::{AuditResult, Check};
+use crate::audit::context::AuditContext;
 use crate::truth::RobotTruth;
 use crate::truth::event_log::{EventId, EventTruth};
 

@@ -7,8 +7,7 @@ use cbb_evidence::format_time;
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet};
 use serde_json::{Value, json};
 
-use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
-use super::area::AreaCounts;
+use super::answer::{AnswerAudit, ListedCitation, ListedEvent};
 use super::coverage::{Coverage, MissingSpan};
 use super::explain::{audit_ancestors, audit_relation};
 use super::findings::check_findings;
@@ -16,6 +15,8 @@ use super::json::{ParseError, audit_query};
 use super::search::audit_search;
 use super::selection::{SavedSnapshot, Selection};
 use super::violation::{AuditResult, Check};
+use crate::audit::context::AuditContext;
+use crate::audit::violation::AreaCounts;
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::truth::event_log::{CitationTruth, EventId, EventLog};
@@ -223,6 +224,16 @@ fn missing_events_need_an_incomplete_row_whose_span_contains_them() {
     assert_eq!(audit(&fixture), [Check::FalseIncompleteness]);
     fixture.coverage.incomplete.remove(&fixture.plan.robots[0].name);
     assert_eq!(audit(&fixture), [Check::FalseCoverage]);
+}
+
+#[test]
+fn slow_anchor_delays_the_required_coverage() {
+    let mut fixture = Fixture::new();
+    fixture.set_incomplete(0, 11);
+    for (uncertainty_ns, expected) in [(50_000_000, &[Check::FalseIncompleteness][..]), (30_000_000_000, &[])] {
+        fixture.truth.lock_robot(0).max_time_uncertainty_ns = uncertainty_ns;
+        assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1, 2]))), expected);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::area::{AreaCounts, LocationKind};
+use crate::plan::RobotPlan;
 
 /// Violations listed per check. Further ones are only counted.
 const MAX_LISTED_PER_CHECK: u64 = 20;
@@ -92,5 +92,54 @@ impl AuditResult {
         }
         self.listed_event_count += other.listed_event_count;
         self.audited_event_count += other.audited_event_count;
+    }
+}
+
+/// What a robot's events say about its location.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LocationKind {
+    /// Zones, and no poses.
+    Zones,
+    /// Poses, and no zones.
+    Poses,
+    /// Zones and poses.
+    Both,
+    /// Nothing.
+    Neither,
+}
+
+impl LocationKind {
+    /// Returns the kind that `robot` has at the start.
+    pub fn new(robot: &RobotPlan) -> Self {
+        let movement = &robot.profile.settings.movement;
+        match (movement.reports_zone, movement.pose_share > 0.0) {
+            (true, false) => Self::Zones,
+            (false, true) => Self::Poses,
+            (true, true) => Self::Both,
+            (false, false) => Self::Neither,
+        }
+    }
+}
+
+/// Counts of the verdicts about robots, over all answers with an area.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreaCounts {
+    /// Robots that were selected or covered.
+    pub robots: u64,
+    /// Those that were selected.
+    pub selected: u64,
+    /// Those that were selected, and never in the area during the window.
+    pub needless: u64,
+    /// Those that were not selected, and in the area only between two reports that do not show it.
+    pub unreported: u64,
+}
+
+impl std::ops::AddAssign for AreaCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.robots += other.robots;
+        self.selected += other.selected;
+        self.needless += other.needless;
+        self.unreported += other.unreported;
     }
 }

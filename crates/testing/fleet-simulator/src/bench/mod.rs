@@ -8,10 +8,11 @@ use std::path::PathBuf;
 
 use self::nodes::LocalNodes;
 use crate::SimError;
+use crate::options::SimOptions;
 use crate::partition::Partition;
 use crate::plan::Plan;
 use crate::report::Report;
-use crate::run::{RunOptions, SimOptions, run_scenario};
+use crate::run::{RunOptions, run_scenario};
 
 /// Where a benchmark runs.
 pub struct BenchOptions {

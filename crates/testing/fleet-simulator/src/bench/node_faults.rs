@@ -17,8 +17,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::robot::link::Link;
-use crate::robot::shaping::{self, Bottleneck};
 use crate::scenario::timeline::CutMode;
+use crate::shaping::{self, Bottleneck};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 

@@ -12,7 +12,7 @@ use super::BenchOptions;
 use super::node_faults::NodeFaults;
 use crate::SimError;
 use crate::plan::Plan;
-use crate::run::resources::ResourceMeter;
+use crate::resources::ResourceMeter;
 use crate::scenario::servers::{ServerFaultKind, ServerSettings};
 
 const FAULT_FILE_NAME: &str = "faults.json";

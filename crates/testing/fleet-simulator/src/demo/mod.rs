@@ -1,6 +1,7 @@
 //! The warehouse of `cbb demo`: robots on the real robot library whose history holds a collision.
 
 mod script;
+mod sensors;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -15,14 +16,16 @@ use cbb_api::sites::{SITES_PATH, SiteList, SiteSettings};
 use cbb_api::{Client, Request};
 use cbb_client::{ClientError, Event, Lane, Observer, OfflineRobot, Receipt, Robot};
 use cbb_format::{ChainId, ChainRange, Citation, Name, Pose, Segment};
+use cbb_platform::Clock;
 use futures::future::join_all;
 
 use self::script::{
-    COLLISION_TYPE, HALT_S, HALT_TYPE, INCIDENT_ZONE, LINK_LOSS_S, Machine, OFFLINE_ROBOT, REACTION_TYPE, Route, STEPS,
+    COLLISION_TYPE, HALT_S, HALT_TYPE, INCIDENT_ZONE, LINK_LOSS_S, Machine, OFFLINE_ROBOT, REACTION_TYPE, Route,
+    SENSOR_ROBOT, STEPS,
 };
 use crate::SimError;
+use crate::clock::{RobotClock, TrueClock};
 use crate::plan::site::SiteLayout;
-use crate::robot::clock::{RobotClock, TrueClock};
 use crate::robot::enrollment::{PreparedRobot, ROBOT_DIRECTORY, create_platform, enroll_robots};
 use crate::robot::link::Link;
 use crate::run::fetch_trust_root;
@@ -36,6 +39,11 @@ const WINDOW_S: [f64; 2] = [-20.0, 10.0];
 /// Time between telemetry events once the history has caught up with the present.
 const LIVE_TELEMETRY_INTERVAL: Duration = Duration::from_millis(500);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(40);
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The camera and the lidar run at 5 Hz, until the collision destroys them.
+const SENSOR_INTERVAL_TICKS: i64 = 2;
+/// How long the cart keeps its camera's frames.
+const CAPTURED_SECONDS: u64 = 30;
 
 /// Stands in for a radio that failed: no segment after the last one that got through is sent.
 struct Radio {
@@ -116,6 +124,7 @@ fn record_history(
     name_suffix: &str,
 ) -> Result<(BTreeMap<&'static str, Receipt>, u64), ClientError> {
     let (mut receipts, mut last_sent_sequence) = (BTreeMap::<_, Receipt>::new(), 0);
+    let machines = script::list_machines();
     for tick in HISTORY_TICKS {
         let time_s = tick as f64 / TICKS_PER_SECOND;
         let is_now = |event_time_s: f64| (event_time_s * TICKS_PER_SECOND).round() as i64 == tick;
@@ -123,12 +132,18 @@ fn record_history(
             clock.pin_time(Some(collision_time_ns + seconds_to_ns(time_s)));
             record_telemetry(layout, machine, time_s, |event| robot.record(event)).transpose()?;
             if tick == *HISTORY_TICKS.start() {
+                if machine.name == SENSOR_ROBOT {
+                    sensors::record_schemas(robot)?;
+                }
                 robot.record(&Event {
                     event_type: "software_version",
                     payload: br#"{"release":"4.18.2"}"#,
                     retained: true,
                     ..Event::default()
                 })?;
+            }
+            if machine.name == SENSOR_ROBOT && tick <= 0 && tick % SENSOR_INTERVAL_TICKS == 0 {
+                sensors::record_readings(robot, machine, &machines, time_s, clock.get_wall_time())?;
             }
             let pose = machine.route.get_pose(time_s).and_then(|[x, y, heading]| Pose::from_metres(x, y, heading).ok());
             for step in STEPS.iter().filter(|step| is_now(step.time_s) && step.machine == machine.name) {
@@ -202,8 +217,15 @@ impl Warehouse {
             environments.push((machine, robot_clock, platform));
         }
         enroll_robots(client, &prepared).await?;
-        let open_robot = |(machine, clock, platform)| {
-            Ok(Actor { machine, clock, robot: OfflineRobot::open(platform, Path::new(ROBOT_DIRECTORY))? })
+        let open_robot = |(machine, clock, platform): (Machine, _, _)| {
+            let mut robot = OfflineRobot::open_with_deferral(platform, Path::new(ROBOT_DIRECTORY), |_, deferral| {
+                if machine.name == SENSOR_ROBOT {
+                    deferral.types = vec![sensors::CAMERA_TYPE.into()];
+                    (deferral.capture_on, deferral.duration_s) = (vec![COLLISION_TYPE.into()], CAPTURED_SECONDS);
+                }
+            })?;
+            robot.start_deferring();
+            Ok(Actor { machine, clock, robot })
         };
         let mut actors = environments.into_iter().map(open_robot).collect::<Result<Vec<_>, ClientError>>()?;
         let (receipts, last_sent_sequence) = record_history(&mut actors, &layout, collision_time_ns, &name_suffix)?;
@@ -267,8 +289,11 @@ impl Warehouse {
 }
 
 /// Waits until the robot's history is saved together with a time anchor, from which the history
-/// gets its intervals.
+/// gets its intervals, and with its captured payloads.
 async fn wait_until_anchored(robot: &Robot) {
     robot.wait_for_anchor().await;
     robot.wait_until_saved().await;
+    while robot.get_status().pinned_payload_bytes > 0 {
+        tokio::time::sleep(UPLOAD_POLL_INTERVAL).await;
+    }
 }

@@ -6,6 +6,8 @@ use crate::scenario::fleet::ZoneSpec;
 
 /// The zone of the collision.
 pub const INCIDENT_ZONE: &str = "dock-7";
+/// The robot that has a camera and a lidar.
+pub const SENSOR_ROBOT: &str = "cart-0412";
 /// The robot that loses its link before the collision.
 pub const OFFLINE_ROBOT: &str = "cart-0233";
 /// Script time at which it does.
@@ -24,6 +26,11 @@ const CROSSING: [f64; 2] = [6.5 * DOCK_WIDTH_M, DOCK_DEPTH_M / 2.0];
 
 fn get_dock_bounds(number: usize) -> [f64; 4] {
     [(number - 1) as f64 * DOCK_WIDTH_M, 0.0, number as f64 * DOCK_WIDTH_M, DOCK_DEPTH_M]
+}
+
+/// Returns the walls that the sensors see.
+pub fn get_incident_bounds() -> [f64; 4] {
+    get_dock_bounds(7)
 }
 
 fn get_aisle_bounds(number: usize) -> [f64; 4] {

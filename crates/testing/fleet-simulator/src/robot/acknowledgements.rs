@@ -9,7 +9,7 @@ use cbb_format::{ChainId, ChainRange, SequenceRange, SequenceSet};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc::Sender;
 
-use crate::measurements::{Goodput, Measurements, SLICE_NS};
+use crate::measurements::{BacklogUpload, Goodput, Measurements, SLICE_NS};
 use crate::truth::RobotTruth;
 use crate::world::World;
 
@@ -93,10 +93,19 @@ impl Acknowledgements {
     }
 
     fn record_goodput(&self, state: &mut AcknowledgementState, event_count: u64, lane: Lane) {
-        let Ok(slice) = usize::try_from(self.world.get_run_time_ns().div_euclid(SLICE_NS)) else {
+        let now_ns = self.world.get_run_time_ns();
+        let Ok(slice) = usize::try_from(now_ns.div_euclid(SLICE_NS)) else {
             return;
         };
-        *self.measurements.lock().goodput.entry((slice, state.site_index)).or_default() += Goodput {
+        let mut measurements = self.measurements.lock();
+        if lane == Lane::Backlog && event_count > 0 {
+            let now_seconds = now_ns as f64 / 1e9;
+            let new_upload = BacklogUpload { events: 0, first_ack_seconds: now_seconds, last_ack_seconds: now_seconds };
+            let upload = measurements.backlog_uploads.entry(self.robot_index).or_insert(new_upload);
+            upload.events += event_count;
+            upload.last_ack_seconds = now_seconds;
+        }
+        *measurements.goodput.entry((slice, state.site_index)).or_default() += Goodput {
             event_count,
             backlog_event_count: if lane == Lane::Backlog { event_count } else { 0 },
             robot_count: u64::from(state.acknowledged_slice.replace(slice) != Some(slice)),

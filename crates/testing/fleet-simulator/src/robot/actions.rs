@@ -11,19 +11,19 @@ use cbb_platform::TaskGroup;
 use parking_lot::Mutex;
 
 use super::SimulatedRobot;
-use super::emission::write_corners;
 use super::enrollment::enroll_robots;
-use super::shaping::{Bottleneck, Path};
 use super::simulated::{Parameter, Recorder, SHUTDOWN_TIMEOUT};
 use crate::SimError;
 use crate::plan::Action;
 use crate::random::{Stream, create_rng};
+use crate::robot::movement::Movement;
+use crate::robot::simulated::write_corners;
 use crate::scenario::seconds_to_ns;
 use crate::scenario::timeline::{CutMode, Defect};
+use crate::shaping::{Bottleneck, Path};
 use crate::truth::ExpectedFinding;
 use crate::truth::event_log::EventId;
 use crate::workload::arrivals::Arrivals;
-use crate::workload::movement::Movement;
 
 /// Shortest time between two stalls of a link.
 const MIN_STALL_INTERVAL: Duration = Duration::from_millis(1);

@@ -2,19 +2,19 @@
 
 use cbb_client::{Event, Receipt};
 use cbb_format::{ChainId, Citation, FindingKind, Hash, Name, Pose, Token};
+use cbb_platform::Clock;
 use rand::Rng;
 use smallvec::SmallVec;
 
 use super::SimulatedRobot;
 use super::acknowledgements::PendingEvent;
-use super::token_board::{BROADCAST_INTERVAL_NS, Broadcast, Location};
+use super::simulated::Recorder;
+use crate::robot::simulated::{create_waypoint, write_corners};
 use crate::scenario::settings::TargetKind;
 use crate::scenario::timeline::Defect;
+use crate::token_board::{BROADCAST_INTERVAL_NS, Broadcast, Location};
 use crate::truth::event_log::{CitationTruth, EventId};
-use crate::truth::track::{Track, Waypoint};
 use crate::truth::{ExpectedFinding, ZoneInterval};
-use crate::workload::movement::Movement;
-use crate::world::World;
 
 const YEAR_NS: u64 = 365 * 86_400 * 1_000_000_000;
 /// An overflow entry can make its robot incomplete for this long around the refusal.
@@ -32,18 +32,6 @@ struct Placement {
     run_time_ns: i64,
     point: [f64; 2],
     has_pose: bool,
-}
-
-fn create_waypoint(world: &World, site_index: usize, run_time_ns: i64, point: [f64; 2]) -> Waypoint {
-    let point = point.map(|coordinate| coordinate as f32);
-    Waypoint { time_ns: world.get_true_time_ns(run_time_ns), site_index: site_index as u32, point }
-}
-
-/// Adds the legs that `movement` has started to `track`.
-pub(super) fn write_corners(world: &World, site_index: usize, movement: &mut Movement, track: &mut Track) {
-    for (run_time_ns, point) in movement.drain_corners() {
-        track.start_leg(create_waypoint(world, site_index, run_time_ns, point));
-    }
 }
 
 impl SimulatedRobot {
@@ -106,8 +94,18 @@ impl SimulatedRobot {
         if time_ns >= self.next_broadcast_ns {
             self.next_broadcast_ns = time_ns + BROADCAST_INTERVAL_NS;
             self.world.board.add_broadcast(Broadcast { id, time_ns, location, token: receipt.token });
+            self.sample_time_uncertainty();
         }
         Some(id)
+    }
+
+    fn sample_time_uncertainty(&self) {
+        if let Recorder::Online(robot) = &self.recorder
+            && let Some(time) = robot.estimate_time(self.clock.get_monotonic_time())
+        {
+            let max_uncertainty_ns = &mut self.world.truth.lock_robot(self.index).max_time_uncertainty_ns;
+            *max_uncertainty_ns = time.latest.saturating_sub(time.earliest).max(*max_uncertainty_ns);
+        }
     }
 
     fn count_refusal(&mut self, is_powered: bool, time_ns: i64) {

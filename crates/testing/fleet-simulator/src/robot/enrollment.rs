@@ -9,10 +9,10 @@ use cbb_client::{Enrollment, RobotOptions};
 use cbb_format::FleetId;
 use cbb_platform::{Executor, Job, Platform, ThreadPoolExecutor, WorkClass};
 
-use super::clock::RobotClock;
 use super::flash::Flash;
 use super::link::Link;
 use crate::SimError;
+use crate::clock::RobotClock;
 
 /// The robot directory on every simulated flash.
 pub const ROBOT_DIRECTORY: &str = "/robot";

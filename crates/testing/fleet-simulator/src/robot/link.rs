@@ -12,8 +12,8 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::shaping::Path;
 use crate::scenario::timeline::CutMode;
+use crate::shaping::Path;
 
 #[derive(Default)]
 struct Wakers {

@@ -2,14 +2,12 @@
 
 mod acknowledgements;
 mod actions;
-pub mod clock;
 mod defects;
 mod emission;
 pub mod enrollment;
 pub mod flash;
 pub mod link;
-pub mod shaping;
+mod movement;
 mod simulated;
-pub mod token_board;
 
 pub use simulated::SimulatedRobot;

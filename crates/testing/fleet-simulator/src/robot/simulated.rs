@@ -11,22 +11,22 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 
 use super::acknowledgements::Acknowledgements;
-use super::clock::RobotClock;
-use super::emission::write_corners;
 use super::enrollment::{PreparedRobot, ROBOT_DIRECTORY, create_platform};
 use super::flash::Flash;
 use super::link::Link;
 use crate::SimError;
+use crate::clock::RobotClock;
 use crate::measurements::{Measurements, Progress, SiteTotals};
 use crate::plan::profile::Profile;
 use crate::plan::{Action, RobotPlan};
 use crate::random::{Stream, create_rng, derive_seed};
+use crate::robot::movement::Movement;
 use crate::scenario::distribution::Distribution;
 use crate::scenario::timeline::{CutMode, Defect};
 use crate::truth::BootTruth;
 use crate::truth::event_log::EventLog;
+use crate::truth::track::{Track, Waypoint};
 use crate::workload::arrivals::Arrivals;
-use crate::workload::movement::Movement;
 use crate::world::World;
 
 /// How long a robot waits for its last entries to be saved when it shuts down.
@@ -408,4 +408,16 @@ impl SimulatedRobot {
         };
         self.acknowledgements.measurements.lock().merge(counters);
     }
+}
+
+/// Adds the legs that `movement` has started to `track`.
+pub(super) fn write_corners(world: &World, site_index: usize, movement: &mut Movement, track: &mut Track) {
+    for (run_time_ns, point) in movement.drain_corners() {
+        track.start_leg(create_waypoint(world, site_index, run_time_ns, point));
+    }
+}
+
+pub(crate) fn create_waypoint(world: &World, site_index: usize, run_time_ns: i64, point: [f64; 2]) -> Waypoint {
+    let point = point.map(|coordinate| coordinate as f32);
+    Waypoint { time_ns: world.get_true_time_ns(run_time_ns), site_index: site_index as u32, point }
 }

@@ -11,8 +11,8 @@ use cbb_retrieval::fetch_bundle;
 use futures::{StreamExt, stream};
 
 use crate::SimError;
-use crate::audit::answer::AuditContext;
 use crate::audit::bundle::audit_bundle;
+use crate::audit::context::AuditContext;
 use crate::audit::coverage::LIFETIME_MARGIN_NS;
 use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::{AuditResult, Check};

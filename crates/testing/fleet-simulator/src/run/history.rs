@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rayon::prelude::*;
 
 use crate::robot::SimulatedRobot;
-use crate::robot::token_board::{BROADCAST_INTERVAL_NS, RECENT_BROADCAST_COUNT};
+use crate::token_board::{BROADCAST_INTERVAL_NS, RECENT_BROADCAST_COUNT};
 
 /// All robots finish one slice of history before any starts the next. So a robot that is ahead of
 /// another still has a recent broadcast from before the other's time, which that one can cite.

@@ -7,11 +7,11 @@ use cbb_api::ApiError;
 use cbb_format::SequenceRange;
 use tokio_util::sync::CancellationToken;
 
-use super::investigations::{Reply, audit_response, fetch_reply};
 use crate::audit::question::Question;
 use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::Check;
 use crate::measurements::{IncidentResult, Measurements};
+use crate::run::replies::{Reply, audit_response, fetch_reply};
 use crate::scenario::queries::IncidentSpec;
 use crate::scenario::seconds_to_ns;
 use crate::truth::BootTruth;

@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 
-use super::resources::{DeferredWork, NodeUsage, ResourceMeter};
 use super::worker::Workers;
 use crate::SimError;
-use crate::audit::violation::{AuditResult, Check};
+use crate::audit::violation::Check;
+use crate::load_result::{LoadResult, Sample};
 use crate::measurements::Progress;
 use crate::partition::{Partition, PartitionGroup};
-use crate::robot::token_board::Broadcast;
+use crate::resources::{DeferredWork, ResourceMeter};
+use crate::token_board::Broadcast;
 use crate::world::World;
 
 /// Time between rounds of one process alone. It is the resolution of the drain time.
@@ -41,34 +42,6 @@ pub enum Stage {
     Load,
     /// Every robot with a working link has had all its events acknowledged.
     Drain,
-}
-
-/// The totals at one end of the measured interval.
-#[derive(Clone, Debug, Default)]
-pub struct Sample {
-    /// Run time of the sample.
-    pub run_time_ns: i64,
-    /// Events acknowledged so far.
-    pub saved_event_count: u64,
-    /// What each node has used so far.
-    pub usage: Vec<NodeUsage>,
-}
-
-/// What the leader measured.
-#[derive(Debug, Default)]
-pub struct LoadResult {
-    /// The start of the storm, or else the end of the warm-up.
-    pub start: Option<Sample>,
-    /// The storm's drain, or else the end of the load.
-    pub end: Option<Sample>,
-    /// Run time at which the first backlog is released, if any is.
-    pub storm_start_ns: Option<i64>,
-    /// Run time at which the storm's last event was acknowledged.
-    pub storm_acknowledged_ns: Option<i64>,
-    /// Run time at which the load ended.
-    pub load_end_ns: i64,
-    /// Stalls.
-    pub audit: AuditResult,
 }
 
 /// Fails once a value has not reached a new minimum for a while.
@@ -242,6 +215,7 @@ impl<'a> LoadMonitor<'a> {
             self.result.end = Some(self.take_sample(progress).await);
         }
         self.result.load_end_ns = now_ns;
+        self.result.start_true_time_ns = self.world.get_true_time_ns(0);
         true
     }
 

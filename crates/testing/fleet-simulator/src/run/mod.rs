@@ -6,7 +6,7 @@ mod incident;
 mod investigations;
 pub mod load;
 mod query_generator;
-pub mod resources;
+mod replies;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -24,17 +24,19 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_util::sync::CancellationToken;
 
 use self::load::{LoadMonitor, Stage};
-use self::resources::{ResourceMeter, check_memory, read_process_usage};
 use self::worker::{WorkerRobots, Workers};
 use crate::SimError;
 use crate::audit::findings::check_findings;
 use crate::audit::violation::{AuditResult, Check};
+use crate::clock::TrueClock;
+use crate::load_result::LoadResult;
 use crate::measurements::Measurements;
+use crate::options::SimOptions;
 use crate::partition::{Partition, PartitionGroup};
 use crate::plan::Plan;
 use crate::report::{ClusterTotals, Report};
+use crate::resources::{ResourceMeter, check_memory, read_process_usage};
 use crate::robot::SimulatedRobot;
-use crate::robot::clock::TrueClock;
 use crate::robot::enrollment::enroll_robots;
 use crate::robot::flash::{release_flash_memory, reserve_flash_memory};
 use crate::scenario::require;
@@ -59,18 +61,6 @@ pub struct RunOptions {
     pub meter: ResourceMeter,
     /// How far the cluster's clocks run ahead of this machine's.
     pub clock_offset_ns: i64,
-}
-
-/// Where `cbb sim` runs.
-pub struct SimOptions {
-    /// An administrator's client of the cluster.
-    pub client: Client,
-    /// The robots of this process.
-    pub partition: Partition,
-    /// The address at which partition 0 listens for the others. Without it a partition runs alone.
-    pub coordinator: Option<String>,
-    /// The most threads that run robots.
-    pub thread_count: usize,
 }
 
 /// Runs `plan` against an existing cluster and audits it. Server faults are left to the operator.
@@ -135,7 +125,7 @@ pub async fn run_scenario(
     // The leader's servers are measured before any partition's audit adds to their load.
     let mut totals =
         ClusterTotals { initial_usage, final_usage: Vec::new(), stored_bytes: 0, finding_counts: BTreeMap::new() };
-    let mut load = load::LoadResult::default();
+    let mut load = LoadResult::default();
     let measure_servers = async || {
         load = monitor.finish().await;
         totals.stored_bytes = meter.measure_compacted_bytes().await;

@@ -3,7 +3,8 @@
 use serde::Deserialize;
 
 use super::distribution::Distribution;
-use super::settings::{SettingsOverride, get_unit_weight};
+use super::settings::SettingsOverride;
+use crate::scenario::queries::get_unit_weight;
 
 /// `[[sites]]`: one site, or `count` similar ones.
 #[derive(Clone, Debug, Deserialize)]

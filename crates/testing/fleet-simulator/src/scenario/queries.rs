@@ -1,9 +1,10 @@
 //! The investigations that run during the load.
 
+use std::num::NonZeroUsize;
+
 use serde::Deserialize;
 
 use super::distribution::{Distribution, Weighted};
-use super::settings::get_unit_weight;
 
 /// `[queries]`.
 #[derive(Clone, Debug, Deserialize)]
@@ -13,8 +14,17 @@ pub struct QuerySettings {
     pub rate_hz: f64,
     /// Time of the first query; the end of the warm-up if absent.
     pub start_s: Option<f64>,
+    /// The queries start at this many of the first configured endpoints in turn; at all of them if absent.
+    pub endpoint_count: Option<NonZeroUsize>,
     /// The mix of queries.
     pub classes: Weighted<QueryClass>,
+}
+
+impl QuerySettings {
+    /// Returns the index of the endpoint at which query number `query_index` starts, before the client's modulo.
+    pub fn select_endpoint(&self, query_index: usize) -> usize {
+        self.endpoint_count.map_or(query_index, |endpoint_count| query_index % endpoint_count)
+    }
 }
 
 /// How a query selects robots.
@@ -99,4 +109,26 @@ pub struct IncidentSpec {
     pub window_s: f64,
     /// The phase or timeline entry at which the investigation starts.
     pub start: String,
+}
+
+pub(super) fn get_unit_weight() -> f64 {
+    1.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn starts_queries_only_at_the_first_endpoint_count_endpoints() {
+        let select_endpoints = |line: &str| {
+            let text = format!("rate_hz = 1\n{line}\nclasses = [{{ name = 'all', selection = 'site' }}]");
+            toml::from_str::<QuerySettings>(&text)
+                .map(|text| [0, 1, 2, 3].map(|index| text.select_endpoint(index)))
+                .ok()
+        };
+        assert_eq!(select_endpoints(""), Some([0, 1, 2, 3]));
+        assert_eq!(select_endpoints("endpoint_count = 3"), Some([0, 1, 2, 0]));
+        assert_eq!(select_endpoints("endpoint_count = 0"), None);
+    }
 }

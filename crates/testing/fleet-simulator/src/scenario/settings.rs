@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde::Deserialize;
 
 use super::distribution::{Distribution, HasWeight, Weighted};
+use super::queries::get_unit_weight;
 
 /// Overrides of [`RobotSettings`], as written in the file: sections of keys.
 pub type SettingsOverride = toml::Table;
@@ -42,10 +43,6 @@ pub struct RobotSettings {
     pub backlog: BacklogSettings,
     /// Behaviour of the uploader.
     pub sender: SenderSettings,
-}
-
-pub(super) fn get_unit_weight() -> f64 {
-    1.0
 }
 
 /// The arrival process of a robot's events.

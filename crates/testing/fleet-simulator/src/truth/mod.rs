@@ -80,6 +80,8 @@ pub struct RobotTruth {
     pub profile_changes: Vec<(u64, Option<u32>)>,
     /// True times in which the robot may rightly be incomplete although its events are saved.
     pub disruptions: Vec<RangeInclusive<i64>>,
+    /// The greatest width of its own estimate of the time, which is about the round trip of its slowest anchor.
+    pub max_time_uncertainty_ns: i64,
     /// Findings that it deserves.
     pub expected_findings: Vec<ExpectedFinding>,
     /// Whether its clocks exceeded what estimated intervals assume, so that only proven ones hold.

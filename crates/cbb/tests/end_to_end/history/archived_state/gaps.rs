@@ -21,6 +21,20 @@ async fn wait_for_gap_states(cluster: &TestCluster, expected: &[&str]) {
     wait_until(&format!("the gaps are {expected:?}"), has_states).await;
 }
 
+fn read_position(cluster: &TestCluster) -> Vec<u8> {
+    std::fs::read(cluster.get_path("cart/position")).unwrap()
+}
+
+/// Runs the agent of `cart` until it has stored another position than `old_position`, and returns the new one.
+/// A single run can end before its node has applied a change, or has offered the position.
+async fn wait_for_new_position(cluster: &TestCluster, old_position: &[u8]) -> Vec<u8> {
+    let refresh_position = async || {
+        record_with(cluster, "cart", "", &[]).await;
+        Some(read_position(cluster)).filter(|position| position != old_position)
+    };
+    wait_until("the robot has a new position", refresh_position).await
+}
+
 /// Has `cart` record an event, which the nodes must acknowledge. Returns the time before it.
 async fn record_brake_event(cluster: &TestCluster) -> Timestamp {
     let start = Timestamp::now();
@@ -99,9 +113,8 @@ async fn scheduled_retention_without_an_archive_waits_for_a_robot_that_saw_a_los
     cluster.run("retention set --type brake --max-age 1d").await.assert_success();
     save_data_directories(&cluster).await;
     cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
-    let read_position = || std::fs::read(cluster.get_path("cart/position")).unwrap();
-    let (position, _agent) = (read_position(), RunningAgent::start(&cluster, "cart", ""));
-    wait_until("the robot has a later position", async || (read_position() != position).then_some(())).await;
+    let (position, _agent) = (read_position(&cluster), RunningAgent::start(&cluster, "cart", ""));
+    wait_until("the robot has a later position", async || (read_position(&cluster) != position).then_some(())).await;
     cluster.nodes.stop().await.unwrap();
     let faults = NodeFaults { clock_offset_ns: 8 * DAY_NS, ..NodeFaults::default() };
     faults.write_file(&cluster.get_path("cluster/faults.json")).unwrap();
@@ -118,13 +131,14 @@ async fn scheduled_retention_without_an_archive_waits_for_a_robot_that_saw_a_los
 async fn rolled_back_cluster_acknowledges_events_that_an_import_serves_after_the_return() {
     for settings in [NO_ARCHIVE, DIRECTORY_ARCHIVE] {
         let cluster = start_with_robots(settings, &["cart"]).await;
+        let first_position = read_position(&cluster);
         save_data_directories(&cluster).await;
         enroll_robot(&cluster, "door").await;
-        record_with(&cluster, "cart", "", &[]).await;
+        let later_position = wait_for_new_position(&cluster, &first_position).await;
         restart_nodes(&cluster, swap_with_old_directory).await;
         let start = record_brake_event(&cluster).await;
         wait_for_gap_states(&cluster, &["open"]).await;
-        record_with(&cluster, "cart", "", &[]).await;
+        wait_for_new_position(&cluster, &later_position).await;
 
         restart_nodes(&cluster, swap_with_old_directory).await;
         record_with(&cluster, "cart", "", &[]).await;

@@ -60,7 +60,8 @@ impl Suite {
     pub fn add_revocation_cases(&mut self, robots: &[Robot]) {
         let mut robots = robots.to_vec();
         let forklift = &mut robots[FORKLIFT];
-        let sequences = parse(forklift.segments.iter().find(|it| it.received_at > at(12_000)).unwrap()).sequences;
+        let sequences =
+            parse(forklift.segments.iter().find(|segment| segment.received_at > at(12_000)).unwrap()).sequences;
         forklift.record.defects.push(DefectRecord {
             chain: forklift.get_chain(),
             reason: Reason::NotSealed,

@@ -75,7 +75,7 @@ impl Suite {
 
 fn record_irregular_fleet() -> Vec<Robot> {
     let mut robots = ["epoch", "forked", "offline", "restarted", "wreck"].map(Robot::start);
-    let [epoch, forked, offline, restarted, wreck] = &mut robots;
+    let [epoch, forked, offline, restarted, destroyed_robot] = &mut robots;
     (epoch.wall_offset, epoch.offline_until, offline.offline_until) = (-crate::START, at(20_000), at(20_000));
     for robot in [epoch, offline] {
         robot.record(at(5000), Input::new("scan"));
@@ -83,7 +83,7 @@ fn record_irregular_fleet() -> Vec<Robot> {
         robot.boot(at(20_000));
         robot.anchor(at(20_010));
     }
-    for robot in [&mut *forked, restarted, wreck] {
+    for robot in [&mut *forked, restarted, destroyed_robot] {
         robot.anchor(at(1000));
     }
     let mut clone = forked.clone();
@@ -97,7 +97,7 @@ fn record_irregular_fleet() -> Vec<Robot> {
         cbb_format::system::SystemEvent::Overflow { refused_count: 1, first_monotonic_time: 0, last_monotonic_time: 0 };
     restarted.record_system(at(6000), &overflow);
     restarted.anchor(at(9000));
-    wreck.record(at(7000), Input::new("impact"));
-    wreck.salvage();
+    destroyed_robot.record(at(7000), Input::new("impact"));
+    destroyed_robot.salvage();
     robots.into()
 }

@@ -136,7 +136,8 @@ impl Suite {
 fn some_bundle_of_the_suite_has_each_caveat() {
     let bundles = list_cases().into_iter().filter_map(|case| verify(&case.file, case.witness_threshold).ok());
     let reports = bundles.map(|bundle| bundle.create_report());
-    let statements = Vec::from_iter(reports.flat_map(|it| [it.attested, it.unwitnessed, it.missing].concat()));
+    let statements =
+        Vec::from_iter(reports.flat_map(|report| [report.attested, report.unwitnessed, report.missing].concat()));
     let codes = "time wall_clock excerpts omitted_targets holes unsealed after_revocation unsaved observed \
         matched_citations elsewhere_stored absence outside_order reasons names roster early_roster late_roster unlogged \
         no_witness late_witness redacted pending_citations lost_citations mismatched_citations registry_unconfirmed \

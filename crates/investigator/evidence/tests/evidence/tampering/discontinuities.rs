@@ -239,7 +239,8 @@ fn state_from_before_an_unclean_restart_is_unknown() {
     let findings = Vec::from_iter(summary.findings.iter().map(|finding| (&*finding.robot, finding.kind)));
     assert_eq!(
         findings,
-        ["lost-pose", "registered", "selected-zone", "unconfirmed"].map(|it| (it, FindingKind::RetainedUnconfirmed))
+        ["lost-pose", "registered", "selected-zone", "unconfirmed"]
+            .map(|name| (name, FindingKind::RetainedUnconfirmed))
     );
 }
 

@@ -88,7 +88,7 @@ fn export_attested_expiries() -> Vec<u8> {
 #[test]
 fn attested_expiries_add_spans_and_explain_holes() {
     let answer = verify(&export_attested_expiries(), 0).unwrap().answer;
-    let spans = answer.get_summary().incomplete.iter().map(|it| format!("{} {}", it.robot, it.reason.as_str()));
+    let spans = answer.get_summary().incomplete.iter().map(|span| format!("{} {}", span.robot, span.reason.as_str()));
     let expected = [
         "dated-span expired",
         "earlier not_sealed",

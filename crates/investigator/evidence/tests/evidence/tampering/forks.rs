@@ -1,6 +1,11 @@
 //! Bundles of robots that boot from an old image.
 
-use cbb_evidence::{DefectRecord, Reason, Redaction, TimeBasis};
+use cbb_evidence::{
+    DefectRecord, LogRange, Reason, Redaction, TimeBasis, list_cut_entries, list_unprovable_entries,
+    omit_expired_entries,
+};
+use cbb_format::{SequenceRange, StreamClass};
+use cbb_merkle::{FirstLeaf, FirstRange};
 
 use super::Suite;
 use super::forgery::forge;
@@ -78,6 +83,59 @@ fn export_forks_inside_segments(skipped_leaf_index: Option<usize>) -> Vec<u8> {
     }
     let proofs = create_proofs(&all_leaves, &robots, &["insurer", "regulator"], EXPORT_TIME);
     export_answer(&evaluate_all(&robots, select(9500, 11_000)), Redaction::default(), &proofs)
+}
+
+#[test]
+fn short_branch_after_the_window_cuts_no_first_leaf_of_the_other_branch() {
+    let (robot, leaves) = record_fork_inside_segment("cart", 2);
+    let first_leaves = Vec::from_iter(leaves.into_iter().map(|leaf| {
+        let ranges = vec![FirstRange { first: leaf.first_sequence, last: leaf.last_sequence, min_time_s: 0 }];
+        FirstLeaf { leaf, ranges, time_s: 0, unchecked_before_ns: i64::MIN }
+    }));
+    let answer = evaluate_all(&[robot], select(8000, 8500));
+    assert_eq!(answer.get_summary().covered, ["cart"]);
+    assert_eq!(list_cut_entries(&answer.get_robots()[0], answer.get_header(), &Vec::from_iter(&first_leaves)), []);
+}
+
+/// Returns a robot with one segment of events, and its leaves, of which the last ends 5 entries after that segment.
+fn record_cut_leaf() -> (Robot, Vec<cbb_merkle::RangeLeaf>) {
+    let mut robot = Robot::start("cart");
+    robot.anchor(at(9000));
+    robot.record(at(10_000), Input::new("old"));
+    robot.seal();
+    let mut leaves = list_leaves(&robot);
+    leaves.last_mut().unwrap().last_sequence += 5;
+    (robot, leaves)
+}
+
+#[test]
+fn leaf_that_ends_in_a_hole_without_a_tombstone_needs_a_new_leaf() {
+    let (mut robot, leaves) = record_cut_leaf();
+    let (chain, leaf) = (robot.get_chain(), leaves[leaves.len() - 1]);
+    let list_unprovable = |robot: &Robot| {
+        let answer = evaluate_all(std::slice::from_ref(robot), select(9500, 11_000));
+        let ranges = list_unprovable_entries(&answer.get_robots()[0], answer.get_header(), &leaves, &[]);
+        Vec::from_iter(ranges.iter().map(|range| (range.sequences.first, range.sequences.last)))
+    };
+    assert_eq!(list_unprovable(&robot), []);
+    let (first_sequence, last_sequence) = (leaf.last_sequence - 4, leaf.last_sequence);
+    robot.record.defects.push(DefectRecord { chain, reason: Reason::Expired, first_sequence, last_sequence });
+    assert_eq!(list_unprovable(&robot), [(leaf.first_sequence, first_sequence - 1)]);
+}
+
+#[test]
+fn expired_branch_is_omitted_although_an_unexpired_one_has_its_sequences() {
+    let (robot, leaves) = record_fork_inside_segment("cart", 9);
+    let (chain, first) = (robot.get_chain(), robot.record.defects[0].first_sequence);
+    let range = LogRange { chain, class: StreamClass::Sealed, sequences: SequenceRange::new(first, first + 4) };
+    let answer = evaluate_all(&[robot], select(9500, 11_000));
+    let (header, mut decoded) = (answer.get_header(), answer.get_robots()[0].clone());
+    let old_hlcs = answer.events().filter(|event| event.event_type() == "old").map(|event| event.hlc());
+    let old_hlcs = Vec::from_iter(old_hlcs);
+    assert_eq!((old_hlcs.len(), decoded.count_selected_entries()), (5, 15));
+    omit_expired_entries(&mut decoded, header, &leaves, &[range], |_, entry, _| old_hlcs.contains(&entry.hlc)).unwrap();
+    // The common event has no seal in its segment, so it is omitted with the old ones.
+    assert_eq!(decoded.count_selected_entries(), 9);
 }
 
 /// Each robot has lost one branch of a fork. One forks after the window.

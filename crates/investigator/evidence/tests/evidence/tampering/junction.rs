@@ -52,7 +52,7 @@ fn record_other_site_robot() -> Robot {
 }
 
 impl Suite {
-    pub fn add_junction_forgeries(&mut self, robots: &[Robot], witnessed: &[u8]) {
+    pub fn add_leaf_forgeries(&mut self, robots: &[Robot], witnessed: &[u8]) {
         self.add_time_forgeries(robots, witnessed);
         self.add_identity_forgeries(robots, witnessed);
         self.add_labelled_forgeries(robots, witnessed);

@@ -4,6 +4,7 @@ mod all_keys;
 mod attestations;
 mod authentic;
 mod caveats;
+mod deferred;
 mod discontinuities;
 mod expiry;
 mod first_start;
@@ -16,6 +17,7 @@ mod parts;
 mod preceding;
 mod recorder_key;
 mod routes;
+mod suspensions;
 mod watermarks;
 
 use crate::at;
@@ -63,7 +65,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_outsider_forgeries(&plain);
     suite.add_recorder_forgeries(&robots, &plain);
     suite.add_operator_forgeries(&robots, &witnessed);
-    suite.add_junction_forgeries(&robots, &witnessed);
+    suite.add_leaf_forgeries(&robots, &witnessed);
     suite.add_hole_cases(&robots);
     suite.add_revocation_cases(&robots);
     suite.add_caveat_cases();
@@ -79,6 +81,8 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_namesake_cases();
     suite.add_preceding_range_cases();
     suite.add_first_start_cases();
+    suite.add_deferred_payload_cases();
+    suite.add_suspension_cases();
     suite.0
 }
 

@@ -2,7 +2,7 @@
 //! The window is from second 10 to second 14.
 
 use cbb_causality::RECEIPT_DELAY_NS;
-use cbb_evidence::{Answer, DefectRecord, Interval, Placement, Reason, Redaction};
+use cbb_evidence::{Answer, DefectRecord, Interval, Placement, Reason, Redaction, trim_to_scope};
 use cbb_format::system::SystemEvent;
 use cbb_merkle::LogProofs;
 
@@ -203,7 +203,8 @@ fn known_issue_trimming_to_a_scope_widens_an_interval() {
         robot.seal();
         add_departure(robot, at(25_000));
     });
-    let [actual, expected] = evaluate_with_and_without_scope(robot).map(|it| it.events().next().unwrap().interval());
+    let [actual, expected] =
+        evaluate_with_and_without_scope(robot).map(|answer| answer.events().next().unwrap().interval());
     assert_eq!(actual, expected, "the scope decides");
 }
 
@@ -228,7 +229,7 @@ fn known_issue_trimming_to_a_scope_starts_a_span_earlier() {
 fn evaluate_with_and_without_scope(robot: Robot) -> [Answer; 2] {
     let answer = evaluate_all(&[robot], select(19_000, 21_000));
     let (header, mut trimmed) = (answer.get_header(), answer.get_robots()[0].clone());
-    trimmed.trim_to_scope(header, &cbb_evidence::SiteScope::Sites([SITE.into()].into())).unwrap();
+    trim_to_scope(&mut trimmed, header, &cbb_evidence::SiteScope::Sites([SITE.into()].into())).unwrap();
     let scoped = cbb_evidence::assemble(header.clone(), vec![trimmed]).unwrap();
     [scoped, answer]
 }
@@ -271,7 +272,10 @@ fn evaluate_departure_in_window() -> Answer {
 
 #[test]
 fn retained_context_ends_at_a_departure() {
-    assert_eq!(Vec::from_iter(evaluate_departure_in_window().events().map(|it| it.event_type())), ["north-limit"]);
+    assert_eq!(
+        Vec::from_iter(evaluate_departure_in_window().events().map(|event| event.event_type())),
+        ["north-limit"]
+    );
 }
 
 /// Each robot is enrolled again at 29 s, on a monotonic clock that started at 0 s, and declares a loss at 31 s.

@@ -8,8 +8,8 @@ use crate::at;
 use crate::recorder::{export, select};
 use crate::robot::{Input, Robot};
 use crate::watermarks::{
-    record_agent_restart, record_closed_input, record_late_frame, record_limits, record_relay_lost_across_reboot,
-    record_steady_robot, record_unanchored_losses, select_dock,
+    record_agent_restart, record_closed_input, record_events_before_enrolment, record_late_frame, record_limits,
+    record_relay_lost_across_reboot, record_steady_robot, record_unanchored_losses, select_dock,
 };
 
 /// Returns one robot for each way in which a watermark decides the window from second 10 to 14.
@@ -76,6 +76,8 @@ impl Suite {
         self.accept("closed-inputs-elsewhere", description, 0, export(&robots, select_dock(10_000, 14_000)));
         let file = export(&[record_late_frame("earlier-agent", "")], select(15_000, 17_000));
         self.accept("unbounded-late-event", "A late event whose declaration names no source", 0, file);
+        let file = export(&record_events_before_enrolment(), select(-3000, -100));
+        self.accept("late-event-before-enrolment", "Late events that precede the enrolment of their robots", 0, file);
         let file = export(&record_unanchored_losses().map(|(robot, _)| robot), select(6000, 12_000));
         self.accept("loss-floors", "Losses in runs without an anchor, which start at a watermark", 0, file);
         let file = export(&[record_relay_lost_across_reboot()], select(6000, 21_000));

@@ -81,8 +81,9 @@ fn keeps_the_whole_messages_of_a_file_that_is_truncated_or_ends_in_zeros() {
         let file = encode_recording(options.calculate_chunk_crcs(false).calculate_data_section_crc(false));
         for length in 0..file.len() {
             let expected_count = (0..MESSAGE_COUNT).map(create_payload);
-            let expected_count =
-                expected_count.filter(|it| memchr::memmem::find(&file[..length], it).is_some()).count();
+            let expected_count = expected_count
+                .filter(|expected_count| memchr::memmem::find(&file[..length], expected_count).is_some())
+                .count();
             let verification = verify_and_compare(|| &file[..length], &format!("length={length}"));
             assert!(matches!(verification.damage, Some(McapDamage::Truncated)), "length={length}");
             assert_eq!(verification.intact_count, expected_count as u64, "length={length}");

@@ -1,0 +1,313 @@
+//! Selects what a pass writes: old hot records, and the extents that retention replaces.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cbb_expiry::TypeSelection;
+use cbb_format::{SequenceRange, SequenceSet, StreamClass, StreamKey, Timestamp, widen_to_salt_runs};
+use cbb_storage::cold::Extent;
+
+use crate::catalog::Catalog;
+use crate::garbage::{GarbageCollector, ObjectUsage};
+use crate::holds::HoldFinder;
+use crate::local_node::LocalNode;
+use crate::objects::get_extent_id;
+use crate::pass::{Pass, Rewrites, Unit};
+use crate::proof_sequences::ProofFinder;
+use crate::receipts::get_receipt;
+use crate::retention::{HeldEntries, StreamPlan};
+use crate::{ArchiveError, ShardView};
+
+/// The headers of an extent expire with its latest receipt, so its first ones stay up to this much too long.
+const MAX_EXTENT_SPAN_NS: i64 = 86_400 * 1_000_000_000;
+
+/// Divides the streams of a shard into the units that a pass rewrites.
+pub(crate) struct PassPlanner {
+    node: Arc<LocalNode>,
+    catalog: Arc<Catalog>,
+    garbage_collector: Arc<GarbageCollector>,
+    hold_finder: Arc<HoldFinder>,
+    proof_finder: Arc<ProofFinder>,
+}
+
+impl PassPlanner {
+    pub fn new(
+        node: &Arc<LocalNode>,
+        catalog: &Arc<Catalog>,
+        garbage_collector: &Arc<GarbageCollector>,
+        hold_finder: &Arc<HoldFinder>,
+        proof_finder: &Arc<ProofFinder>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            catalog: catalog.clone(),
+            garbage_collector: garbage_collector.clone(),
+            hold_finder: hold_finder.clone(),
+            proof_finder: proof_finder.clone(),
+        })
+    }
+
+    /// Returns the receipt before which `pass` moves the hot records of `stream`.
+    async fn find_hot_cutoff(&self, pass: &Pass, stream: &StreamKey) -> Result<Timestamp, ArchiveError> {
+        let expiry = pass.expiry.get_chain(&stream.chain);
+        if !expiry.get_erased_ranges().is_empty() {
+            let is_erased =
+                |sequences| expiry.get_erased_ranges().iter().any(|range| range.sequences.overlaps(sequences));
+            if self
+                .node
+                .store
+                .list_hot_ranges(stream, Timestamp::MAX)
+                .await?
+                .into_iter()
+                .any(|(_, range)| is_erased(range))
+            {
+                return Ok(Timestamp::MAX);
+            }
+        }
+        Ok(expiry.get_ranges().iter().map(|range| range.received_before).fold(pass.received_before, Timestamp::max))
+    }
+
+    /// Returns the retention of `pass` for `stream`, unless nothing of it can expire.
+    async fn create_stream_plan(
+        &self,
+        pass: &Pass,
+        stream: StreamKey,
+    ) -> Result<Option<Arc<StreamPlan>>, ArchiveError> {
+        self.node.record_progress();
+        let Some(plan) = pass.retention.as_ref().filter(|plan| !plan.exempt_robots.contains(&stream.robot)) else {
+            return Ok(None);
+        };
+        let Some(status) = self
+            .node
+            .store
+            .list_stored_streams(stream.robot)
+            .into_iter()
+            .find(|stored_stream| stored_stream.key == stream)
+        else {
+            return Ok(None);
+        };
+        let (extents, expiry) = (self.node.store.list_extents(&stream).await?, pass.expiry.get_chain(&stream.chain));
+        let cutoffs =
+            expiry.get_ranges().iter().filter(|range| range.types.is_all()).map(|range| range.received_before);
+        let (cutoff, mut held) = (cutoffs.max().unwrap_or(Timestamp::MIN), HeldEntries::default());
+        // The expiry set lacks the held entries, and no proof reads the headers of a payload segment.
+        if stream.class != StreamClass::Payloads {
+            held = self.hold_finder.find_held_entries(plan, &status).await?;
+            self.hold_finder.hold_unexpired_source_list(&stream, cutoff, &mut held).await?;
+            if let Some(sequences) = plan.kept_headers.get(&stream.chain) {
+                sequences.get_ranges().iter().for_each(|range| held.headers.insert(*range));
+            }
+        }
+        let mut copies = pass.copies.get(&stream).cloned().unwrap_or_default();
+        copies.retain(|range, _| !held.payloads.overlaps(range.sequences) && !held.headers.overlaps(range.sequences));
+        let mut stream_plan = StreamPlan {
+            expiry: expiry.clone(),
+            deletion_cutoff: cutoff,
+            held,
+            expired: SequenceSet::default(),
+            boundaries: SequenceSet::default(),
+            expiring_runs: SequenceSet::default(),
+            copies,
+            can_date: self.node.cluster.get_confirmed_time().is_some(),
+        };
+        let expiring =
+            extents.iter().map(|(_, extent)| &extent.summary).filter(|summary| stream_plan.is_expiring(summary));
+        let expiring = expiring.map(|summary| &summary.range.sequences);
+        let hot_ranges = self.node.store.list_hot_ranges(&stream, self.find_hot_cutoff(pass, &stream).await?).await?;
+        stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
+        let mut branches = BTreeMap::<u32, SequenceSet>::new();
+        let cold = extents.iter().filter(|(_, extent)| get_receipt(&extent.summary, extent.policy_tag) < cutoff);
+        let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
+        for (branch, sequences) in cold.into_iter().chain(self.node.store.list_hot_ranges(&stream, cutoff).await?) {
+            branches.entry(branch).or_default().insert(sequences);
+        }
+        let deleted = expiry.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
+        for mut sequences in branches.into_values() {
+            // A hold keeps its own brackets. Any other range that the set lacks ends a run.
+            let unexpired = sequences.subtract(&deleted);
+            let unheld = unexpired.get_ranges().iter().filter(|range| !stream_plan.held.payloads.overlaps(**range));
+            unheld.for_each(|range| sequences.remove(*range));
+            for &range in sequences.get_ranges() {
+                stream_plan.expired.insert(range);
+                if stream.class != StreamClass::Payloads {
+                    stream_plan.boundaries.insert(SequenceRange::new(range.last, range.last));
+                }
+            }
+        }
+        Ok(Some(Arc::new(stream_plan)))
+    }
+
+    pub async fn plan_rewrites(&self, shard: &ShardView, pass: &Pass) -> Result<Rewrites, ArchiveError> {
+        let min_generation = self.catalog.get_position().skipped_generation + 1;
+        if pass.retention.is_none() || !self.node.writes_shard(shard) {
+            return Ok(Rewrites { min_generation, ..Rewrites::default() });
+        }
+        let ObjectUsage { replaced: mut objects, departed, remainders, .. } =
+            self.garbage_collector.read_object_usage(&shard.relatives).await?;
+        // No other node can expire this node's copy of those robots.
+        objects.extend(departed);
+        for stream in self.node.list_shard_streams(shard) {
+            let Some(plan) = self.create_stream_plan(pass, stream).await? else { continue };
+            let extents = self.node.store.list_extents(&stream).await?;
+            let due = extents.iter().filter(|(branch, extent)| {
+                plan.is_due(&extent.summary, extent.policy_tag)
+                    || plan.has_copy(*branch, extent.summary.range.sequences)
+            });
+            objects.extend(due.map(|(_, extent)| get_extent_id(extent).0));
+        }
+        objects.retain(|id| pass.selected_objects.as_ref().is_none_or(|selected| selected.contains(id)));
+        Ok(Rewrites { objects, remainders, min_generation })
+    }
+
+    /// Returns a unit for each group of overlapping extents of which one is in `rewrites`.
+    async fn list_cold_units(
+        &self,
+        stream: StreamKey,
+        plan: Option<&Arc<StreamPlan>>,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let mut extents = self.node.store.list_extents(&stream).await?;
+        extents.sort_by_key(|(branch, extent)| (*branch, extent.summary.range.sequences));
+        let mut units: Vec<(Unit, bool)> = Vec::new();
+        for (branch, extent) in extents {
+            let (id, Extent { summary, generation, policy_tag, .. }) = (get_extent_id(&extent), extent);
+            let sequences = summary.range.sequences;
+            let overlaps = |set: &SequenceSet| !SequenceSet::from_iter([sequences]).intersect(set).is_empty();
+            let is_due = rewrites.objects.contains(&id.0) || rewrites.remainders.get(&stream).is_some_and(overlaps);
+            let receipt = plan.map_or(Timestamp::MAX, |_| get_receipt(&summary, policy_tag));
+            match units.last_mut() {
+                Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
+                    unit.sequences.last = unit.sequences.last.max(sequences.last);
+                    unit.generation = unit.generation.max(generation + 1);
+                    unit.receipt = unit.receipt.max(receipt);
+                    unit.replaced.push(id);
+                    unit.deleted = None;
+                    *is_any_due |= is_due;
+                }
+                _ => {
+                    let unit = Unit {
+                        stream,
+                        branch,
+                        sequences,
+                        generation: rewrites.min_generation.max(generation + 1),
+                        replaced: vec![id],
+                        plan: plan.cloned(),
+                        receipt,
+                        proof_sequences: SequenceSet::default(),
+                        deleted: plan
+                            .is_some_and(|plan| plan.can_delete(&summary, summary.received_at))
+                            .then_some(summary),
+                    };
+                    units.push((unit, is_due));
+                }
+            }
+        }
+        Ok(units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)).collect())
+    }
+
+    /// Returns the hot ranges of a fork for which every rule has expired, and whose sequences the archive has on other branches.
+    /// The primary's extents do not replace them, and its tombstones have no hashes that could show them to be copies.
+    async fn list_leftover_units(
+        &self,
+        stream: StreamKey,
+        pass: &Pass,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let plan = if self.node.is_forked(stream) { self.create_stream_plan(pass, stream).await? } else { None };
+        let Some(cutoff) = plan.map(|plan| plan.deletion_cutoff) else { return Ok(Vec::new()) };
+        let mut ranges = self.node.store.list_hot_ranges(&stream, cutoff).await?;
+        ranges.retain(|(_, sequences)| self.node.store.get_archived_sequences(&stream).covers(*sequences));
+        let mut units =
+            if ranges.is_empty() { Vec::new() } else { self.list_due_units(stream, pass, cutoff, rewrites).await? };
+        units.retain(|unit| {
+            let contains = |range: &SequenceRange| range.intersect(&unit.sequences) == Some(unit.sequences);
+            unit.replaced.is_empty() && ranges.iter().any(|(branch, range)| *branch == unit.branch && contains(range))
+        });
+        Ok(units)
+    }
+
+    pub async fn list_units(
+        &self,
+        shard: &ShardView,
+        stream: StreamKey,
+        pass: &Pass,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        match &pass.copied {
+            Some((extent, _)) if extent.summary.stream != stream => Ok(Vec::new()),
+            Some((extent, sequences)) => {
+                let extents = self.node.store.list_extents(&stream).await?;
+                let indexed = extents.iter().find(|(_, other)| get_extent_id(other) == get_extent_id(extent));
+                let create_unit =
+                    |range: &SequenceRange| Some(Unit::new(stream, indexed?.0, *range, extent.generation + 1));
+                Ok(sequences.get_ranges().iter().filter_map(create_unit).collect())
+            }
+            None if self.node.writes_shard(shard) => {
+                self.list_due_units(stream, pass, self.find_hot_cutoff(pass, &stream).await?, rewrites).await
+            }
+            None => self.list_leftover_units(stream, pass, rewrites).await,
+        }
+    }
+
+    async fn list_due_units(
+        &self,
+        stream: StreamKey,
+        pass: &Pass,
+        hot_cutoff: Timestamp,
+        rewrites: &Rewrites,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let (mut units, plan) = (Vec::new(), self.create_stream_plan(pass, stream).await?);
+        if !rewrites.objects.is_empty() {
+            units = self.list_cold_units(stream, plan.as_ref(), rewrites).await?;
+        }
+        let mut hot_ranges = self.node.store.list_hot_ranges(&stream, hot_cutoff).await?;
+        if let Some(plan) = plan.as_ref().filter(|plan| !plan.copies.is_empty()) {
+            for (branch, sequences) in self.node.store.list_hot_ranges(&stream, Timestamp::MAX).await? {
+                if plan.has_copy(branch, sequences) {
+                    hot_ranges.retain(|(other, older)| *other != branch || older.intersect(&sequences).is_none());
+                    hot_ranges.push((branch, sequences));
+                }
+            }
+        }
+        hot_ranges.retain(|_| pass.selected_objects.is_none());
+        for (branch, sequences) in hot_ranges {
+            for part in self.split_hot_range(stream, branch, sequences).await? {
+                units.push(Unit { plan: plan.clone(), ..Unit::new(stream, branch, part, rewrites.min_generation) });
+            }
+        }
+        if let Some(plan) = plan.filter(|plan| !plan.expired.is_empty()) {
+            for unit in &mut units {
+                unit.proof_sequences = self.proof_finder.list_proof_sequences(unit, &plan).await?;
+                unit.deleted.take_if(|_| !unit.proof_sequences.is_empty());
+            }
+        }
+        Ok(units)
+    }
+
+    /// Splits the hot `sequences` of `branch` before each block that arrived over [`MAX_EXTENT_SPAN_NS`] after the first dated
+    /// block of its part.
+    async fn split_hot_range(
+        &self,
+        stream: StreamKey,
+        branch: u32,
+        sequences: SequenceRange,
+    ) -> Result<Vec<SequenceRange>, ArchiveError> {
+        let (mut parts, mut part, mut rest, mut deadline) = (Vec::new(), sequences, sequences, Timestamp::MIN);
+        while let Some(block) = self.node.store.find_hot_block_after(&stream, branch, rest, deadline).await? {
+            let SequenceRange { first, last } = block.range.sequences;
+            if block.received_at != Timestamp::MAX {
+                if deadline != Timestamp::MIN && first > part.first {
+                    parts.push(SequenceRange::new(part.first, first - 1));
+                    part.first = first;
+                }
+                deadline = block.received_at.saturating_add(MAX_EXTENT_SPAN_NS);
+            }
+            if last >= rest.last {
+                break;
+            }
+            rest.first = last + 1;
+        }
+        parts.push(part);
+        Ok(parts)
+    }
+}

@@ -1,0 +1,46 @@
+//! Finds the robots of an erasure, and recovers the erasures of a superseded state.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_expiry::{ExpiryChange, PendingErasure};
+use cbb_format::{ChainId, RobotId, SequenceRange};
+
+use crate::erasures::Erasure;
+use crate::{Command, ControlState, HoldSelection, RetentionCommand, Robot};
+
+impl ControlState {
+    /// Returns the robots that can have events of `selection`.
+    pub fn list_erasure_robots(&self, selection: &HoldSelection) -> Vec<&Arc<Robot>> {
+        let HoldSelection { site, from, to, .. } = *selection;
+        let names = BTreeSet::from_iter(self.robots.expand_names(&selection.robots, &[site]));
+        let can_have_events = |robot: &&Arc<Robot>| {
+            (names.is_empty() || names.contains(&robot.name))
+                && robot.enrolled_at <= to
+                && robot.can_have_events_in(site, from, to)
+        };
+        self.robots.iter_site(site).filter(can_have_events).collect()
+    }
+
+    /// Gives the last chain of `robot` the pending erasures of its predecessor, if it is `chain`. A robot whose spool was
+    /// wiped can upload events of their windows on that chain.
+    pub(crate) fn inherit_pending_erasures(&mut self, robot: RobotId, chain: ChainId) {
+        let Some([.., previous, last]) = self.robots.get(robot).map(|robot| &robot.chains[..]) else { return };
+        let expiry = self.expiry_set.get_chain(&previous.id).clone();
+        for pending in expiry.get_pending_erasures().iter().filter(|_| last.id == chain) {
+            let pending = PendingErasure { sequences: [SequenceRange::ALL].into_iter().collect(), ..pending.clone() };
+            self.expiry_set.apply_change(ExpiryChange::SetPendingErasure { chain, pending });
+        }
+    }
+
+    /// Returns the commands that add the erasures which only `superseded` has. This history evaluates them again.
+    pub(crate) fn list_erasure_commands(&self, superseded: &Self) -> Vec<Command> {
+        let missing = superseded.erasures.iter().filter(|(old, _)| !self.erasures.0.contains_key(&old.id));
+        let create_command = |(old, _): &(Arc<Erasure>, _)| {
+            let site = self.sites.get_by_name(&superseded.sites.get(old.selection.site)?.name)?.id;
+            let erasure = Erasure { selection: HoldSelection { site, ..old.selection.clone() }, ..Erasure::clone(old) };
+            Some(Command::Retention(RetentionCommand::CreateErasure(Box::new(erasure))))
+        };
+        missing.filter_map(create_command).collect()
+    }
+}

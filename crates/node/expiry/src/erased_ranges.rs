@@ -1,0 +1,85 @@
+//! The entries of one chain that an erasure covers, or has still to decide.
+
+use std::sync::Arc;
+
+use cbb_format::{Entry, SequenceSet, Summary, TimeInterval, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::TypeSelection;
+
+/// Entries of one boot whose payloads of some types are erased.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasedRanges {
+    pub erasure_id: u64,
+    pub types: Arc<TypeSelection>,
+    /// The holds have been subtracted.
+    pub sequences: SequenceSet,
+    /// An entry of another boot, or with a wall time outside `wall_times`, is on another branch of a fork.
+    pub boot: u32,
+    pub wall_times: TimeInterval,
+    /// Contains the true time of each entry.
+    pub true_times: TimeInterval,
+}
+
+impl ErasedRanges {
+    /// Whether the payload of `entry` is erased, unless it is retained.
+    pub fn contains(&self, entry: &Entry<'_>) -> bool {
+        self.sequences.contains(entry.header.sequence)
+            && entry.header.boot == self.boot
+            && self.wall_times.contains(entry.header.wall_time)
+            && self.types.contains(entry.event_type)
+    }
+
+    /// Whether [`Self::contains`] can hold for an entry of `summary`.
+    pub fn may_match(&self, summary: &Summary) -> bool {
+        self.sequences.overlaps(summary.range.sequences) && self.types.may_match(summary)
+    }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        (self.erasure_id, self.boot) == (other.erasure_id, other.boot)
+            && self.wall_times.contains(other.wall_times.earliest)
+            && self.wall_times.contains(other.wall_times.latest)
+            && other.sequences.subtract(&self.sequences).is_empty()
+    }
+}
+
+/// The entries that were not saved when an erasure was evaluated, and that can be in its window.
+///
+/// A record does not prove its times, so its clocks only withhold a payload. The next evaluation erases or serves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingErasure {
+    pub erasure_id: u64,
+    pub types: Arc<TypeSelection>,
+    pub sequences: SequenceSet,
+    /// Contains the time at which each event of the window was recorded.
+    pub window: TimeInterval,
+    /// A wall time before this is wrong.
+    pub enrolled_at: Timestamp,
+    /// The error that the site assumes of a wall clock.
+    pub clock_error_bound_ns: i64,
+}
+
+impl PendingErasure {
+    fn is_after_window(&self, hlc: u64) -> bool {
+        hlc > self.window.latest.max(0) as u64
+    }
+
+    pub(crate) fn withholds(&self, entry: &Entry<'_>, received_at: Timestamp) -> bool {
+        let (header, error) = (&entry.header, self.clock_error_bound_ns);
+        let times = TimeInterval {
+            earliest: header.wall_time.saturating_sub(error),
+            latest: header.wall_time.saturating_add(error),
+        };
+        let is_clock_wrong = times.latest < self.enrolled_at || times.earliest > received_at;
+        self.sequences.contains(header.sequence)
+            && !self.is_after_window(header.hlc)
+            && (is_clock_wrong || times.overlaps(&self.window))
+            && self.types.contains(entry.event_type)
+    }
+
+    pub(crate) fn may_withhold(&self, summary: &Summary) -> bool {
+        self.sequences.overlaps(summary.range.sequences)
+            && !self.is_after_window(summary.first.hlc)
+            && self.types.may_match(summary)
+    }
+}

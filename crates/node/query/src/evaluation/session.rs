@@ -1,0 +1,70 @@
+//! One attempt at a query.
+
+use std::sync::Arc;
+
+use cbb_control_state::{ControlState, Robot, Site};
+use cbb_evidence::SiteScope;
+use cbb_platform::Platform;
+
+use crate::evaluation::timing::PhaseTimer;
+use crate::reading::deferred_checks::DeferredChecks;
+use crate::reading::fetch::Fetcher;
+use crate::reading::planner::Planner;
+use crate::rpc::shard_client::ShardClient;
+use crate::{QueryError, QueryOptions};
+
+/// One attempt at a query, on one version of the control state. Clones share its timer.
+#[derive(Clone)]
+pub(crate) struct QuerySession {
+    pub(crate) platform: Platform,
+    pub(crate) options: Arc<QueryOptions>,
+    pub(crate) state: Arc<ControlState>,
+    /// The sites that the caller may read.
+    pub(crate) sites: Arc<SiteScope>,
+    pub(crate) is_state_confirmed: bool,
+    /// Whether the caller needs only the listed events and the summary, so that a type filter can skip records.
+    pub(crate) is_listing: bool,
+    /// Whether to load what a selection of any area would need. A hold keeps that.
+    pub(crate) needs_any_location: bool,
+    pub(crate) timer: Arc<PhaseTimer>,
+    pub(crate) shards: ShardClient,
+    pub(crate) planner: Planner,
+    pub(crate) fetcher: Arc<Fetcher>,
+}
+
+impl QuerySession {
+    /// Runs `gather` on a session that defers its checks, and again on this one if any of them fails.
+    pub(crate) async fn run_with_deferred_checks<F: Future>(&self, gather: impl Fn(Self) -> F) -> F::Output {
+        let start_attempt = |checks| {
+            let fetcher = Arc::new(Fetcher { checks, ..Fetcher::clone(&self.fetcher) });
+            let planner = Planner { fetcher: fetcher.clone(), ..self.planner.clone() };
+            gather(Self { fetcher, planner, ..self.clone() })
+        };
+        if let Some(output) = DeferredChecks::run_attempt(start_attempt).await {
+            return output;
+        }
+        tracing::debug!("starting a query again, because a deferred check has failed");
+        Box::pin(gather(self.clone())).await
+    }
+
+    pub(crate) fn find_permitted_site(&self, name: &str) -> Result<&Site, QueryError> {
+        if !self.sites.contains(name) {
+            return Err(QueryError::OutsideScope);
+        }
+        let site = self.state.sites.get_by_name(name).map(|site| &**site);
+        site.ok_or_else(|| QueryError::NotFound(format!("unknown site {name:?}")))
+    }
+
+    pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
+        // An error must not tell a caller whether another site has a robot of this name.
+        let robot = self.state.robots.get_by_name(name).filter(|robot| {
+            let mut sites = robot.site_history.iter().filter_map(|interval| self.state.sites.get(interval.site));
+            sites.any(|site| self.sites.contains(&site.name))
+        });
+        robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
+    }
+
+    pub(crate) fn get_time(&self) -> i64 {
+        self.platform.clock.get_wall_time()
+    }
+}

@@ -1,0 +1,6 @@
+//! Explanations: the ancestors of one event, and the order of two events.
+
+mod ancestor_loader;
+pub(crate) mod ancestors;
+pub(crate) mod path_search;
+pub(crate) mod question;

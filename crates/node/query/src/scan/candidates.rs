@@ -1,0 +1,186 @@
+//! Chooses by a replica's index the next records of a task that can have a match.
+
+use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window};
+use cbb_format::{EntryDelay, SequenceRange, StreamClass, Summary, SummaryFlags};
+use cbb_storage::{SearchInterrupt, StreamIndex};
+
+use super::messages::{Reduction, ScanStep, ScanTask, compute_rank};
+use crate::lookup::window_search::estimate_part_times;
+
+/// About the memory of one evaluated entry without its payload.
+pub(super) const ENTRY_BYTES: u64 = 250;
+/// The most blocks of one task that a step visits. The search starts again after each read from the archive.
+const MAX_VISITED_BLOCKS: usize = 64;
+
+/// A record, or a whole block.
+pub(super) struct Candidate {
+    pub(super) sequences: SequenceRange,
+    /// Contains the interval of each event that is not late.
+    pub(super) bounds: Interval,
+    /// The index in [`ScanStep::sites`] of the one site that all of those events belong to, if the bounds show it.
+    pub(super) site_index: Option<usize>,
+}
+
+/// The result of [`CandidateSearch::find_candidates`]. The last three fields are those of a [`super::messages::TaskResult`].
+#[derive(Default)]
+pub(super) struct Candidates {
+    pub(super) candidates: Vec<Candidate>,
+    pub(super) remainder: Option<SequenceRange>,
+    pub(super) has_tombstones: bool,
+    pub(super) min_skipped_hlc: Option<u64>,
+}
+
+/// The search of one task's index.
+pub(super) struct CandidateSearch<'a> {
+    pub(super) step: &'a ScanStep,
+    pub(super) task: &'a ScanTask,
+    pub(super) policy: ClockPolicy,
+    /// Whether the stream's sequences are out of the order of time, so that no bound excludes a block.
+    pub(super) is_forked: bool,
+}
+
+/// Returns what is left of `remainder` after `scanned`, in the direction of a scan.
+pub(super) fn advance_past(
+    remainder: SequenceRange,
+    scanned: SequenceRange,
+    is_descending: bool,
+) -> Option<SequenceRange> {
+    match is_descending {
+        true => SequenceRange::new(0, scanned.first.checked_sub(1)?).intersect(&remainder),
+        false => SequenceRange::new(scanned.last + 1, u64::MAX).intersect(&remainder),
+    }
+}
+
+fn estimate_bytes(summary: &Summary) -> u64 {
+    let is_tombstone = summary.flags.intersects(SummaryFlags::EXPIRED);
+    if is_tombstone { ENTRY_BYTES } else { summary.payload_bytes + ENTRY_BYTES * summary.range.sequences.get_count() }
+}
+
+impl CandidateSearch<'_> {
+    /// Returns the smallest window that contains every period.
+    fn get_window(&self) -> Window {
+        let enclose = |all: Window, (_, period): &(_, Window)| Window {
+            from: all.from.min(period.from),
+            to: all.to.max(period.to),
+        };
+        self.step.periods.iter().fold(self.step.periods[0].1, enclose)
+    }
+
+    fn can_match(&self, summary: &Summary) -> bool {
+        summary.received_at >= self.get_window().get_min_receipt()
+            && self.step.sites.iter().any(|site| site.filter.can_match_block(summary))
+    }
+
+    pub(super) fn find_candidates(&self, index: &StreamIndex<'_>) -> Result<Candidates, SearchInterrupt> {
+        let (mut found, mut byte_count) =
+            (Candidates { remainder: Some(self.task.sequences), ..Candidates::default() }, 0);
+        for _ in 0..MAX_VISITED_BLOCKS {
+            let Some(remainder) = found.remainder.filter(|_| byte_count < self.step.max_task_bytes) else { break };
+            let block = match self.step.is_descending() {
+                true => index.find_last_block(remainder, |summary| self.can_match(summary))?,
+                false => index.find_first_block(remainder, |summary| self.can_match(summary))?,
+            };
+            let Some(block) = block else {
+                found.remainder = None;
+                break;
+            };
+            let mut parts = vec![Summary::clone(&block)];
+            let mut times = self.estimate_times(index, &block, &parts)?;
+            // Another branch of a fork can have a match at the sequences of a record that has none.
+            let is_divided = !self.is_forked
+                && self.can_contain_match(&block, times[0])
+                && (self.step.sites.iter().any(|site| site.filter.has_header_conditions())
+                    || self.find_site(&block, times[0]).is_none()
+                    || estimate_bytes(&block) > self.step.max_task_bytes);
+            if let Some(records) = is_divided.then(|| index.split_block(&block)).flatten() {
+                (times, parts) = (self.estimate_times(index, &block, &records)?, records);
+            }
+            let mut parts = Vec::from_iter(parts.iter().zip(times));
+            if self.step.is_descending() {
+                parts.reverse();
+            }
+            for (part, times) in parts {
+                if byte_count < self.step.max_task_bytes && self.visit_part(part, times, &mut found) {
+                    byte_count += estimate_bytes(part);
+                }
+            }
+        }
+        let scanned = found.remainder.map_or(Some(self.task.sequences), |remainder| {
+            advance_past(self.task.sequences, remainder, !self.step.is_descending())
+        });
+        let from = self.get_window().from;
+        let is_tombstone =
+            |summary: &Summary| summary.flags.intersects(SummaryFlags::EXPIRED) && summary.received_at >= from;
+        found.has_tombstones =
+            scanned.map(|range| index.find_first_block(range, is_tombstone)).transpose()?.flatten().is_some();
+        Ok(found)
+    }
+
+    fn estimate_times(
+        &self,
+        index: &StreamIndex<'_>,
+        block: &Summary,
+        parts: &[Summary],
+    ) -> Result<Vec<[Interval; 2]>, SearchInterrupt> {
+        if self.is_forked {
+            return Ok(vec![[Interval::UNBOUNDED; 2]]);
+        }
+        let mut times = estimate_part_times(index, block, parts, &self.policy)?;
+        // A salvaged or revoked block can have its anchors in the sealed stream, and its receipts then count later.
+        for time in times.iter_mut().flatten().filter(|_| self.task.stream.class != StreamClass::Sealed) {
+            time.latest = time.latest.saturating_add(RECEIPT_DELAY_NS);
+        }
+        Ok(times)
+    }
+
+    /// Adds `part` to `found` and returns true if it can have a match. Advances the remainder in either case.
+    fn visit_part(&self, part: &Summary, times @ [first, last]: [Interval; 2], found: &mut Candidates) -> bool {
+        let Some(remainder) = found.remainder else { return false };
+        let Some(sequences) = part.range.sequences.intersect(&remainder) else { return false };
+        let (is_descending, window) = (self.step.is_descending(), self.get_window().add_max_delay());
+        if let Reduction::Rank { max_rank: Some(max_rank), .. } = self.step.reduction
+            && compute_rank(Interval::new(first.earliest, last.latest), is_descending) > max_rank
+        {
+            let can_be_in_window = !first.is_after(window) || self.task.late_records.overlaps(remainder);
+            (found.remainder, found.min_skipped_hlc) = (None, can_be_in_window.then_some(part.first.hlc));
+            return false;
+        }
+        found.remainder = advance_past(remainder, sequences, is_descending);
+        if self.can_match(part) && self.can_contain_match(part, times) {
+            let (bounds, site_index) = (bound_events(part, times), self.find_site(part, times));
+            found.candidates.push(Candidate { sequences, bounds, site_index });
+            return true;
+        }
+        if is_descending && last.is_before(window) {
+            found.remainder = None;
+        } else if !is_descending && first.is_after(window) {
+            let find_late_part = |rest: SequenceRange| {
+                let late_records =
+                    self.task.late_records.get_ranges().iter().find_map(|range| range.intersect(&rest))?;
+                Some(SequenceRange::new(late_records.first, rest.last))
+            };
+            found.remainder = found.remainder.and_then(find_late_part);
+        }
+        false
+    }
+
+    /// Returns whether an event of `summary`, whose ends have `times`, can be in one of the periods.
+    fn can_contain_match(&self, summary: &Summary, times: [Interval; 2]) -> bool {
+        self.task.late_records.overlaps(summary.range.sequences)
+            || self.step.periods.iter().any(|(_, period)| bound_events(summary, times).overlaps(*period))
+    }
+
+    /// Returns [`Candidate::site_index`].
+    fn find_site(&self, summary: &Summary, times: [Interval; 2]) -> Option<usize> {
+        let bounds = bound_events(summary, times);
+        let mut periods = self.step.periods.iter().filter(|(_, period)| bounds.overlaps(*period));
+        let (site_index, period) = periods.next().filter(|_| periods.next().is_none())?;
+        (period.from <= bounds.earliest && bounds.latest <= period.to).then_some(*site_index)
+    }
+}
+
+/// Returns [`Candidate::bounds`].
+fn bound_events(summary: &Summary, [first, last]: [Interval; 2]) -> Interval {
+    let bounds = Interval::new(first.earliest, last.latest);
+    if summary.flags.intersects(SummaryFlags::DELAYED) { bounds.add_delay(EntryDelay::MAX) } else { bounds }
+}

@@ -1,0 +1,164 @@
+//! Asks robots for their deferred payloads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use cbb_format::{ChainId, NodeId, RobotId, SequenceRange, SequenceSet, TimeInterval};
+use cbb_protocol::robot::NodeMessage;
+use cbb_protocol::{Rpc, TrafficClass};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::session_table::{RobotSession, SessionTable};
+use crate::local_node::LocalNode;
+
+/// How long a node waits for a connected robot's reply.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The timeout of a call to a node that the failure detector reports as down.
+const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a request is repeated to a robot that connects.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const MAX_REQUESTS_PER_ROBOT: usize = 16;
+/// The id of a request whose reply nobody awaits.
+const UNAWAITED_ID: u64 = 0;
+
+/// The entries of each chain whose deferred payloads a robot is asked for.
+pub type RequestedPayloads = Vec<(ChainId, SequenceRange)>;
+/// The sequences among those at which the robot still has every deferred payload.
+pub type HeldPayloads = Vec<(ChainId, SequenceSet)>;
+
+struct StoredRequest {
+    window: TimeInterval,
+    ranges: RequestedPayloads,
+    requested_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct CaptureTable {
+    requests: Mutex<BTreeMap<RobotId, Vec<StoredRequest>>>,
+    awaited_replies: Mutex<BTreeMap<(RobotId, u64), oneshot::Sender<HeldPayloads>>>,
+    last_id: AtomicU64,
+}
+
+impl CaptureTable {
+    fn store_request(&self, robot: RobotId, window: TimeInterval, ranges: RequestedPayloads) {
+        let mut requests = self.requests.lock();
+        let requests = requests.entry(robot).or_default();
+        let is_included = |request: &StoredRequest| {
+            window.earliest <= request.window.earliest && request.window.latest <= window.latest
+        };
+        requests.retain(|request| !is_included(request) && request.requested_at.elapsed() < REQUEST_LIFETIME);
+        requests.push(StoredRequest { window, ranges, requested_at: Instant::now() });
+        requests.drain(..requests.len().saturating_sub(MAX_REQUESTS_PER_ROBOT));
+    }
+
+    /// Sends a new `session` the requests that its robot can have missed.
+    pub fn repeat_requests(&self, session: &RobotSession) {
+        let requests = self.requests.lock();
+        let requests = requests.get(&session.robot).into_iter().flatten().filter(|_| session.takes_captures);
+        for StoredRequest { window, ranges, .. } in
+            requests.filter(|request| request.requested_at.elapsed() < REQUEST_LIFETIME)
+        {
+            session.send(NodeMessage::Capture { id: UNAWAITED_ID, window: *window, ranges: ranges.clone() }, 0);
+        }
+    }
+
+    /// Passes the reply of `robot` to the request `id`, if that still waits.
+    pub fn complete_request(&self, robot: RobotId, id: u64, held: HeldPayloads) {
+        if let Some(sender) = self.awaited_replies.lock().remove(&(robot, id)) {
+            let _ = sender.send(held);
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Capture {
+    window: TimeInterval,
+    robots: Vec<(RobotId, RequestedPayloads)>,
+}
+
+impl Rpc for Capture {
+    const METHOD: &'static str = "replica.capture";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    /// The replies of the robots that are connected to the node and were asked for a range.
+    type Response = Vec<(RobotId, HeldPayloads)>;
+}
+
+/// Passes capture requests to the connections of their robots.
+pub(crate) struct Captures {
+    node: Arc<LocalNode>,
+    sessions: Arc<SessionTable>,
+    pub(super) table: CaptureTable,
+}
+
+pub(super) fn start(captures: &Arc<Captures>) {
+    captures.node.register(captures, |captures, _, Capture { window, robots }| async move {
+        let replies = robots.into_iter().map(|(robot, ranges)| captures.ask_robot(robot, window, ranges));
+        join_all(Vec::from_iter(replies)).await.into_iter().flatten().collect()
+    });
+}
+
+impl Captures {
+    pub fn new(node: &Arc<LocalNode>, sessions: &Arc<SessionTable>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), sessions: sessions.clone(), table: Default::default() })
+    }
+
+    async fn ask_robot(
+        &self,
+        robot: RobotId,
+        window: TimeInterval,
+        ranges: RequestedPayloads,
+    ) -> Option<(RobotId, HeldPayloads)> {
+        let table = &self.table;
+        // A session that starts after the listing gets the stored request.
+        table.store_request(robot, window, ranges.clone());
+        let mut sessions = self.sessions.list_sessions(robot);
+        sessions.retain(|session| session.takes_captures);
+        let (id, (sender, reply)) = (table.last_id.fetch_add(1, Ordering::Relaxed) + 1, oneshot::channel());
+        let is_awaited = !sessions.is_empty() && !ranges.is_empty();
+        table.awaited_replies.lock().extend(is_awaited.then_some(((robot, id), sender)));
+        sessions
+            .iter()
+            .for_each(|session| session.send(NodeMessage::Capture { id, window, ranges: ranges.clone() }, 0));
+        let result = timeout(REPLY_TIMEOUT, reply).await;
+        table.awaited_replies.lock().remove(&(robot, id));
+        Some((robot, result.ok()?.ok()?))
+    }
+
+    /// Passes the request to every replica of each robot, since the robot may connect to any of them. Returns the
+    /// replies of the robots that were asked for a range, and have answered in time.
+    pub async fn capture_payloads(
+        &self,
+        window: TimeInterval,
+        robots: BTreeMap<RobotId, RequestedPayloads>,
+    ) -> BTreeMap<RobotId, HeldPayloads> {
+        let (state, mut robots_by_node) = (self.node.control.get_state(), BTreeMap::<NodeId, Vec<_>>::new());
+        for (&robot, ranges) in &robots {
+            for node in state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas) {
+                robots_by_node.entry(node).or_default().push((robot, ranges.clone()));
+            }
+        }
+        let call_node = |(node, robots)| {
+            let timeout = if self.node.control.is_node_live(node) { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT };
+            // The request is queued at once, so it also reaches a node whose reply is not awaited.
+            self.node.mesh.call(node, &Capture { window, robots }, timeout)
+        };
+        let mut calls = FuturesUnordered::from_iter(robots_by_node.into_iter().map(call_node));
+        let (expected_count, mut replies) =
+            (robots.values().filter(|robot| !robot.is_empty()).count(), BTreeMap::new());
+        while replies.len() < expected_count
+            && let Some(result) = calls.next().await
+        {
+            replies.extend(result.into_iter().flatten());
+        }
+        replies
+    }
+}

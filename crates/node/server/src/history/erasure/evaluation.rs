@@ -1,0 +1,182 @@
+//! Decides what an erasure selects now, and commits that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cbb_archive::RetentionPlan;
+use cbb_cases::convert_hold;
+use cbb_control_state::{
+    CaseCommand, Command, ControlState, Erasure, ErasureEvaluation, RetentionCommand, create_expiry_commands,
+};
+use cbb_evidence::{Reason, Selection, SiteScope};
+use cbb_expiry::{ExpiryChange, PendingErasure, TypeSelection};
+use cbb_format::{EntryDelay, RobotId, SequenceRange, SequenceSet, TimeInterval};
+use cbb_platform::WorkClass;
+
+use super::saved_ranges::list_saved_ranges;
+use super::selected_events::{EvaluatedHold, SelectedEvents};
+use crate::Node;
+use crate::history::holds::{SlicedQuery, protect_hold};
+use crate::history::losses::list_chain_losses;
+use crate::operations::lineage::check_deletion;
+
+/// A new hold or case fails a commit. This many evaluations are tried.
+const MAX_ATTEMPTS: usize = 5;
+
+/// The result of one evaluation.
+pub(super) struct Decision {
+    /// The confirmed state whose holds were subtracted.
+    pub state: Arc<ControlState>,
+    pub events: SelectedEvents,
+    pub evaluation: ErasureEvaluation,
+    pub unrecorded_types: Vec<String>,
+    /// What the expiry set of `state` lacks.
+    changes: Vec<ExpiryChange>,
+}
+
+impl Decision {
+    /// Whether the evaluation has erased further payloads.
+    pub fn has_new_payloads(&self) -> bool {
+        self.changes.iter().any(|change| matches!(change, ExpiryChange::Erase { .. }))
+    }
+}
+
+/// Returns the time in which the events of `erasure` were recorded.
+pub(super) fn get_recording_window(erasure: &Erasure) -> TimeInterval {
+    let latest = erasure.selection.to.saturating_add(EntryDelay::MAX.to_nanoseconds());
+    TimeInterval { earliest: erasure.selection.from, latest }
+}
+
+async fn evaluate_holds(node: &Node, state: &Arc<ControlState>) -> Result<Vec<EvaluatedHold>, String> {
+    let mut holds = Vec::new();
+    for hold in Vec::from_iter(state.iter_holds().filter(|hold| hold.released_at.is_none())) {
+        let mut plan = RetentionPlan { losses: list_chain_losses(state), ..RetentionPlan::default() };
+        (protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await)
+            .map_err(|cause| format!("cannot determine what a hold of site {} needs: {cause}", hold.selection.site))?;
+        let (name, site) = (hold.name.clone(), hold.selection.site);
+        holds.push(EvaluatedHold { name, site, plan, event_count: 0, is_near: false });
+    }
+    Ok(holds)
+}
+
+/// Adds the results of `selection` to `events`. Returns the robots that can have further ones.
+async fn select_events(
+    node: &Node,
+    state: &Arc<ControlState>,
+    selection: Selection,
+    events: &mut SelectedEvents,
+) -> Result<BTreeSet<String>, String> {
+    let (mut slices, mut incomplete_robots) = (SlicedQuery::new(node, selection), BTreeSet::new());
+    while let Some(result) = slices.run_next_confirmed().await? {
+        let summary = result.get_answer().get_summary();
+        if let Some(span) = summary.incomplete.iter().find(|span| span.reason == Reason::ReplicasUnavailable) {
+            return Err(format!("the events of robot {:?} cannot be read now", span.robot));
+        }
+        let spans = summary.incomplete.iter().filter(|span| span.reason != Reason::Expired);
+        incomplete_robots.extend(spans.map(|span| span.robot.clone()));
+        // A suspended robot can have recorded offline, and it can be resumed before the window ends.
+        incomplete_robots.extend(summary.suspensions.iter().map(|span| span.robot.clone()));
+        if summary.event_count > 0 {
+            if events.holds.is_empty() {
+                events.holds = evaluate_holds(node, state).await?;
+            }
+            let (mut moved_events, state) = (std::mem::take(events), state.clone());
+            let add_answer = move || {
+                moved_events.add_answer(result.get_answer(), &state);
+                moved_events
+            };
+            *events = node.platform.run_blocking(WorkClass::Background, add_answer).await;
+        }
+    }
+    Ok(incomplete_robots)
+}
+
+/// Evaluates `erasure` for `robots`, or for all of its robots. It changes nothing.
+pub(super) async fn decide_erasure(
+    node: &Node,
+    erasure: &Erasure,
+    robots: Option<&BTreeSet<RobotId>>,
+) -> Result<Decision, String> {
+    let started_at = node.replica.get_time_interval().ok_or("no two nodes agree on the time")?.earliest;
+    node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
+    check_deletion(node, false).await?;
+    let (state, window) = (node.control.get_state(), get_recording_window(erasure));
+    let mut evaluated_robots = state.list_erasure_robots(&erasure.selection);
+    let previous =
+        robots.and(state.erasures.get_evaluation(erasure.id)).map(|evaluation| ErasureEvaluation::clone(evaluation));
+    let mut evaluation =
+        ErasureEvaluation { started_at, robot_count: evaluated_robots.len(), ..previous.unwrap_or_default() };
+    let mut selection = convert_hold(&state, &erasure.selection);
+    if let Some(ids) = robots.filter(|ids| ids.len() <= Selection::MAX_NAMES) {
+        evaluated_robots.retain(|robot| ids.contains(&robot.id));
+        selection.robots = ids.iter().filter_map(|id| Some(state.robots.get(*id)?.name.clone())).collect();
+    }
+    let saved =
+        list_saved_ranges(node, &state, evaluated_robots.iter().map(|robot| (robot.id, window)).collect()).await?;
+    let mut events = SelectedEvents {
+        erasure_id: erasure.id,
+        types: Arc::new(TypeSelection::from_names(&selection.types)),
+        saved: BTreeMap::from_iter(saved.into_iter().flat_map(|ranges| ranges.chains)),
+        ..SelectedEvents::default()
+    };
+    let queries = node.queries.with_scope(SiteScope::Sites([selection.site.clone()].into()));
+    let unrecorded_types =
+        queries.list_unrecorded_types(selection.types.clone()).await.map_err(|error| error.to_string())?;
+    let incomplete_robots = select_events(node, &state, selection, &mut events).await?;
+    evaluation.holds.extend(events.holds.iter().filter(|hold| hold.event_count > 0).map(|hold| hold.name.clone()));
+
+    let mut changes = std::mem::take(&mut events.changes);
+    let clock_error_bound_ns = state.sites.get(erasure.selection.site).map_or(0, |site| site.clock_error_bound_ns);
+    for robot in evaluated_robots {
+        evaluation.pending_robots.remove(&robot.id);
+        for chain in robot.chains.iter().map(|chain| chain.id) {
+            let all = SequenceSet::from_iter(incomplete_robots.contains(&robot.name).then_some(SequenceRange::ALL));
+            let sequences = all.subtract(events.saved.get(&chain).unwrap_or(&SequenceSet::default()));
+            evaluation.pending_robots.extend((!sequences.is_empty()).then_some(robot.id));
+            let (erasure_id, types, enrolled_at) = (erasure.id, events.types.clone(), robot.enrolled_at);
+            let pending = PendingErasure { erasure_id, types, sequences, window, enrolled_at, clock_error_bound_ns };
+            changes.push(ExpiryChange::SetPendingErasure { chain, pending });
+        }
+    }
+    let mut set = state.expiry_set.clone();
+    changes.retain(|change| set.apply_change(change.clone()));
+    Ok(Decision { state, events, evaluation, unrecorded_types, changes })
+}
+
+/// The erasure is in the first command and its evaluation in the last, so the leader continues an interrupted commit.
+async fn commit_decision(
+    node: &Node,
+    erasure: &Erasure,
+    decision: &Decision,
+) -> Result<(), cbb_consensus::ControlError> {
+    let Decision { state, evaluation, changes, .. } = decision;
+    let commands = create_expiry_commands(Some(state.retention.get_policy_version(&state.holds)), changes);
+    let case_check = Command::Case(CaseCommand::CheckHoldVersion(state.cases.get_hold_version()));
+    let mut batches = Vec::from_iter(commands.into_iter().map(|command| vec![case_check.clone(), command]));
+    batches.resize(batches.len().max(1), Vec::new());
+    if state.erasures.get_evaluation(erasure.id).is_none() {
+        batches[0].push(Command::Retention(RetentionCommand::CreateErasure(Box::new(erasure.clone()))));
+    }
+    let command = RetentionCommand::SetErasureEvaluation { id: erasure.id, evaluation: evaluation.clone() };
+    batches.last_mut().expect("there is a batch").push(Command::Retention(command));
+    for batch in batches {
+        node.control.propose(Command::Atomic(batch)).await?;
+    }
+    Ok(())
+}
+
+/// As [`decide_erasure`], and commits the result.
+pub(super) async fn decide_and_commit(
+    node: &Node,
+    erasure: &Erasure,
+    robots: Option<&BTreeSet<RobotId>>,
+) -> Result<Decision, String> {
+    let mut attempt_count = 1;
+    loop {
+        let decision = decide_erasure(node, erasure, robots).await?;
+        match commit_decision(node, erasure, &decision).await {
+            Err(cbb_consensus::ControlError::Refused(_)) if attempt_count < MAX_ATTEMPTS => attempt_count += 1,
+            result => return result.map(|()| decision).map_err(|error| error.to_string()),
+        }
+    }
+}

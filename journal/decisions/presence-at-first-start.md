@@ -1,0 +1,44 @@
+# A zone's window that contains the robots' first start
+
+## Problem
+
+Such an export read every robot of the site. It is the likely cause of the slowest investigations at [full size](../measurements/full-size.md), whose first
+windows start with the robots. That run was not repeated.
+
+The first guess was that the planner rejects seals across the change from boot 0 to boot 1. It accepts a clean restart. The cause is
+that every chain starts with a few entries without a zone: the genesis, the boot and the source lists. The seal of that zone interval
+locates nothing. A full read lets the first location stand for up to 5 s before it, but only if the robot recorded no event meanwhile, which a seal does not show.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Ignore a short first zone interval without a zone | Rejected without code. A robot with an event before its first zone is `unlocated`, and would become `elsewhere` |
+| The recorder attests that the interval has no event | Rejected without code. The holder of the recorder's key could hide that event |
+| Load those entries as segments of the robot, like a shutdown entry | Rejected without code. A robot with segments cannot have excerpts, so each of its cited entries would bring a whole segment |
+| Put those entries into the [presence record](presence-record.md), as its `prefix` | Chosen. The interval's seal, which is in the log, authenticates them. One function checks the prefix for the planner and for the evaluator |
+
+The first zone must be certainly prompt: the rule uses the `latest` of the seal's estimate, where a full read uses the `earliest` of the entry. A doubtful robot is read.
+
+## Measurements
+
+Three nodes held `scenarios/first-start.toml` with its 600 robots, at a mean of 50 events/s instead of 150. Both builds exported the same four zones
+and 30 s from the same data directories, four times each, after ingest had stopped. They were development builds on a loaded machine, so the latencies are not comparable and are left out.
+
+| Window and build | Bundle, bytes | Entries in the bundle | Events in the result | Presence records | Server CPU of the last three exports, ms |
+|---|---|---|---|---|---|
+| First start, before | 82,138,451 | 1,557,640 | 64,273 | 0 | 6,830 to 7,080 |
+| First start, after | 13,954,758 | 133,179 | 64,273 | 555 | 1,450 to 1,560 |
+| 10 s later, before | 15,364,057 | Not counted | Not counted | Not counted | 1,440 to 1,540 |
+| 10 s later, after | 15,364,057 | 148,394 | 71,121 | 555 | 1,120 to 1,650 |
+
+The first start now costs 217 bytes per event and the later window 216. A prefix has 318 bytes. The two bundles of the first start give the
+same summary, and the same events in the same order. Only the `time_basis` of 764 context events differs, because excerpts now supply them.
+
+## What is still read in full
+
+- A robot that reports only poses, or a pose before its first zone. Without an earlier pose, the index cannot exclude it either.
+- A robot that restarts before its first zone, has over 1,024 entries before it, or came from another site.
+
+A narrower question about such a bundle can end before a robot's first zone. That robot is then `unlocated`, as after a full read. The bundle
+has none of its events, so an event within the uncertainty of the window's end is not listed.

@@ -1,49 +1,0 @@
-# No request waits for one slow node
-
-**State.** The design below is built and measured in commit b1a9f1bb, with its tests and docs, and is not merged. It changes every schedule of the
-simulation, and an extended seed then fails. In seed 15, `check_recovery` passes while one node still waits for a hung write, and that node rightly leaves
-its registry unconfirmed. The check should require `confirm_version` of every member. Seed 17, on an earlier base, is described at the end.
-
-**Problem.** With one of six nodes on a slow disk, the p99 of investigations was about 5 s. A reader waited until its own node had applied the
-leader's newest entry. Log heads add four entries a second, each application syncs, and an export confirmed twice, and once more for each part. The
-node's `/health` answered at once, so the client never tried another node. Reads of the log tried replicas one after another, for 1 or 2 s each.
-
-**A wrong answer beside it.** A query starts on the local state while that is confirmed, and started again if a hand-written list of fields had
-changed. The list lacked imports, gaps and retention. `node_with_a_slow_disk_names_an_import_that_it_has_yet_to_apply` failed on it.
-
-## Choices
-
-| Question | Choice | Rejected by reasoning, and not built |
-|---|---|---|
-| What does an answer depend on? | Every command, unless `is_head_update` lists it. A forgotten command costs time, and not a right answer | A list of fields, or a version in the state that commands must remember to advance |
-| Who confirms? | A majority of the voters, from their logs in memory | The leader with a registry version: its read index waits for its own disk, so a slow leader delays every node |
-| When does the client hedge? | When the heartbeats of the request itself have lost 250 ms | A fixed delay: it repeats every long query, and doubles the load during an overload. A probe on a second connection: it costs a distant client a handshake |
-| How often does a query wait for one replica? | Once: a replica that a hedge has overtaken is asked last for 2 s | The failure detector alone, which needs 2 s and never sees a slow node |
-
-The audit log needed no change: an entry already waits for any two of three copies.
-
-## Measurements
-
-`slow_node_tests`, seed 0, virtual time, about 350 requests per row: exports, queries, searches, counts and explanations in equal shares, which start at
-each node in turn. Each node is slow for 5 s. The healthy tail is the simulated network's retransmissions. The changes were measured only together.
-
-| One of six nodes | Before: median, p90, p99 (ms) | After |
-|---|---|---|
-| Healthy | 44, 156, 348 | 43, 139, 348 |
-| Disk jobs take up to 1 s | 67, 2,554, 4,699 | 47, 212, 415 |
-| Jobs take up to 200 ms, packets up to 100 ms | 235, 1,484, 3,112 | 55, 319, 502 |
-| Paused | 95, 591, 2,311 | 54, 309, 525 |
-| 5% of its packets are up to 500 ms late | 77, 502, 1,011 | 53, 328, 965 |
-
-`scenarios/gray-node.toml` at scale 0.2 ran three times, with both binaries at once, on a machine with a load average of 100. Live
-acknowledgements took 5 to 31 s at the p99 in both, so these runs decide nothing. The queries' p99 was 14.8, 15.5 and 15.9 s before, and 2.3, 14.2 and 2.0 s
-after. In two of the three runs, both binaries failed the audit with `FalseIncompleteness`, which is not traced.
-
-## Open
-
-- Packet loss misses the target of twice the healthy p99. The likely cause is a request that the lossy node plans: it waits for other nodes, so its
-  heartbeats go on. That wait cannot be told from an overloaded cluster, where a hedge does harm. Its test bounds the p90.
-- A count, and a comparison of branches, call a replica that has just answered, without a hedge. A pause between the two calls costs their timeout.
-- A response whose body has begun moves only after 5 s without an answer to a health check, unless it is a part.
-- With the new schedule, extended seed 17 of the simulation once gave a robot whose window had expired as `selected` in an export and not in the query.
-  Both answers named the window as `expired`. The cause is not traced; no rule of location changed here.
