@@ -768,7 +768,7 @@ class RegistryGap(JsonObject):
 
 
 class Header(JsonObject):
-    version: int = Field(default=1, ge=1, le=4)
+    version: int = Field(default=1, ge=1, le=5)
     fleet: Bytes16
     selection: Selection
     site: Site
@@ -941,8 +941,8 @@ def decompress_block(block: bytes) -> bytes:
 
 def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
     """Return the manifest and the other sections, all covered by a recorder key's signature."""
-    preambles = tuple(b"cbb bundle\n" + bytes([version]) for version in (1, 2, 3, 4))
-    require(data.startswith(preambles), "the file is not a bundle of version 1 to 4")
+    preambles = tuple(b"cbb bundle\n" + bytes([version]) for version in range(1, 6))
+    require(data.startswith(preambles), "the file is not a bundle of version 1 to 5")
     reader = Reader(data, offset=12)
     sections = []
     while not reader.is_at_end():
@@ -950,7 +950,7 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
         require(sections[-1].body and len(sections) <= 2**22, "too many sections, or an empty one")
     kinds = [section.kind for section in sections]
     part_count = kinds.count(PART) if data[11] > 1 else 0
-    inner_kinds = {SEGMENTS, EXCERPTS} | ({PAYLOADS} if data[11] > 3 else set())
+    inner_kinds = {SEGMENTS, EXCERPTS} | ({PAYLOADS} if data[11] > 4 else set())
     require(
         kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST] and set(kinds[part_count:-3]) <= inner_kinds,
         "sections are missing or out of order",
@@ -992,7 +992,7 @@ def load_robot(state: RobotState, header: Header) -> Robot:
     is_valid = is_valid and (header.version >= 4 or not version_4_ranges)
     is_valid = is_valid and (header.version >= 4 or not state.record.lost_spans)
     is_valid = is_valid and (header.version >= 4 or not state.record.preceding_ranges)
-    is_valid = is_valid and (header.version >= 4 or not state.record.service_changes)
+    is_valid = is_valid and (header.version >= 5 or not state.record.service_changes)
     require(is_valid, f"robot {state.record.name!r} has the fields of another version")
     is_sorted = all(a.since <= b.since for a, b in pairwise(state.record.service_changes))
     require(is_sorted, f"the service_changes of robot {state.record.name!r} are out of order")
@@ -1637,7 +1637,7 @@ def get_service_windows(robot: Robot, header: Header) -> list[Interval]:
         )
         for branch in robot.branches
         for entry in branch.entries
-        if header.version >= 4 and entry.delay and entry.get_event_time().overlaps(window)
+        if header.version >= 5 and entry.delay and entry.get_event_time().overlaps(window)
     ]
     start = MIN if is_early else min(late_starts, default=MAX)
     return get_site_windows(robot.record, header.selection, start, max(ends, default=MIN))

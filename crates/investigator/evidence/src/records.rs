@@ -87,7 +87,7 @@ pub struct RobotRecord {
     /// Where it was registered to be, in ascending order of time.
     #[serde(default)]
     pub fixed_locations: Vec<FixedLocation>,
-    /// Its suspensions and resumptions, in ascending order of time. From version 4.
+    /// Its suspensions and resumptions, in ascending order of time. From version 5.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub service_changes: Vec<ServiceChange>,
     /// The chains after the first that an enrolment registered, before which they could not run.
@@ -128,7 +128,6 @@ impl RobotRecord {
         !(self.unlinked_sequences.is_empty()
             && self.returned_ranges.is_empty()
             && self.preceding_ranges.is_empty()
-            && self.service_changes.is_empty()
             && self.lost_spans.is_empty())
     }
 

@@ -283,7 +283,7 @@ impl DecodedRobot {
             (interval.latest >= retired_at.max(window.from)).then_some(end)
         });
         let can_have_late_event =
-            header.version >= BundleVersion::V4 && placements.first().is_some_and(|first| window.from < first.from);
+            header.version >= BundleVersion::V5 && placements.first().is_some_and(|first| window.from < first.from);
         let late_starts =
             branches().filter(|_| can_have_late_event).filter_map(|branch| branch.find_first_delayed_time(window));
         let start = if is_early { i64::MIN } else { late_starts.min().unwrap_or(i64::MAX) };

@@ -14,9 +14,11 @@ pub enum BundleVersion {
     V2 = 2,
     /// Covers a robot that has declared no loss, and locates it by the times of its entries.
     V3 = 3,
+    /// Has no suspensions and no deferred payloads, and omits a late event from before its robot's enrolment.
+    V4 = 4,
     /// The current version.
     #[default]
-    V4 = 4,
+    V5 = 5,
 }
 
 impl BundleVersion {
@@ -41,6 +43,7 @@ impl TryFrom<u8> for BundleVersion {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(VerifyError::UnsupportedVersion { actual, supported: Self::default().into() }),
         }
     }

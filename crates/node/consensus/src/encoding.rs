@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use crate::ControlError;
 
 const MARKER: [u8; 4] = *b"cbbC";
-/// Versions 2 and 3 appended fields to the control state and variants to its commands.
-const FORMAT_VERSION: u32 = 3;
+/// Versions 2 to 4 added fields to the control state and variants to its commands.
+const FORMAT_VERSION: u32 = 4;
 const HEADER_BYTES: usize = 20;
 
 /// Encodes `value` with postcard.

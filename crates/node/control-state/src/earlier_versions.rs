@@ -1,17 +1,34 @@
-//! Decodes the control state of the earlier format versions, each of which is a prefix of the current one's fields.
+//! Decodes the control state of the earlier format versions.
 
+use cbb_expiry::Version3ExpirySet;
 use serde::de::Visitor;
 use serde::{Deserialize, Deserializer};
 
-use crate::ControlState;
+use crate::{ControlState, Imports, RevocationHeads};
 
 /// The state of format version 1, which ends with `restorations`.
 pub type Version1State = TruncatedState<14>;
 /// The state of format version 2, which ends with `fixed_locations`.
 pub type Version2State = TruncatedState<19>;
 
+/// The state of format version 3, whose fields after `lineage` are `expiry_set`, `imports` and `revocation_heads`.
+#[derive(Deserialize)]
+pub struct Version3State(TruncatedState<21>, Version3ExpirySet, Imports, RevocationHeads);
+
+impl From<Version3State> for ControlState {
+    fn from(Version3State(state, Version3ExpirySet(expiry_set), imports, revocation_heads): Version3State) -> Self {
+        Self { expiry_set, imports, revocation_heads, ..state.into() }
+    }
+}
+
 /// A [`ControlState`] that is decoded from its first `FIELD_COUNT` fields. The others get their `#[serde(default)]`.
-pub struct TruncatedState<const FIELD_COUNT: usize>(pub ControlState);
+pub struct TruncatedState<const FIELD_COUNT: usize>(ControlState);
+
+impl<const FIELD_COUNT: usize> From<TruncatedState<FIELD_COUNT>> for ControlState {
+    fn from(state: TruncatedState<FIELD_COUNT>) -> Self {
+        state.0
+    }
+}
 
 impl<'de, const FIELD_COUNT: usize> Deserialize<'de> for TruncatedState<FIELD_COUNT> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -43,7 +43,8 @@ impl fmt::Debug for Fleet {
 /// Everything on which the nodes of a cluster agree.
 ///
 /// Fields are encoded by position. Add a new one at the end with `#[serde(default)]`, which gives it its
-/// value in a [`TruncatedState`]. The types of the fields up to `fixed_locations` are released, and must not change.
+/// value in a [`crate::TruncatedState`]. The types of the fields up to `lineage`, and those of [`crate::Version3State`], are
+/// released and must not change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ControlState {
     /// The index of the last applied log entry. The commands of one entry share a version.

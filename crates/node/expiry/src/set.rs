@@ -1,6 +1,6 @@
 //! The expiry set of a fleet, and its changes.
 
-mod encoding;
+pub(crate) mod encoding;
 use std::sync::{Arc, LazyLock};
 
 use cbb_format::{ChainId, Timestamp};

@@ -15,9 +15,12 @@ use tokio::io::{ReadHalf, WriteHalf};
 use crate::{FrameReader, FrameWriter, TlsIdentity, TlsStream};
 
 /// The ALPN name of this protocol version.
-pub(crate) const PROTOCOL: &[u8] = b"cbb-robot/2";
-/// Version 1 lacks `Name`, the `Position` messages and `Capture`. A node sends these only to a robot that has sent a position.
-pub(crate) const VERSION_1_PROTOCOL: &[u8] = b"cbb-robot/1";
+const PROTOCOL: &[u8] = b"cbb-robot/3";
+/// Version 1 also lacks the `Position` messages. A node sends one only to a robot that has sent one.
+const VERSION_1_PROTOCOL: &[u8] = b"cbb-robot/1";
+/// The versions that a node accepts. Version 2 lacks `Name`, `Report` and the messages about deferred payloads, so a node
+/// sends `Capture` only to a robot that has sent its name.
+pub(crate) const ACCEPTED_PROTOCOLS: [&[u8]; 3] = [PROTOCOL, b"cbb-robot/2", VERSION_1_PROTOCOL];
 /// The limit on a sealed position.
 pub const MAX_POSITION_BYTES: usize = 4096;
 /// The limit on one frame.
@@ -99,7 +102,7 @@ pub enum RobotMessage {
     /// The name in the robot's genesis entries, sent directly before `Hello`. The key alone is ambiguous if two
     /// histories of the cluster have enrolled it under different names.
     Name(String),
-    /// Sent with a time request on a live connection, about every ten seconds. Version 1 lacks it.
+    /// Sent with a time request on a live connection, about every ten seconds.
     Report(UploadReport),
 }
 
@@ -121,11 +124,11 @@ pub fn describe_unknown_key(key_id: cbb_format::KeyId) -> String {
 }
 
 /// An overloaded node's limit on one robot's live segments. The robot may have one batch unanswered, which it merges
-/// into few segments, or two while `interval_ms` is 0, and one batch of urgent segments. Version 1 calls this `Throttle`.
+/// into few segments, or two while `interval_ms` is 0, and one batch of urgent segments. Earlier versions call this `Throttle`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveCredit {
     /// Half of the time that a batch can expect to wait, which scales the robot's timeouts and periodic messages.
-    /// A robot of version 1 also keeps this time between two batches.
+    /// A robot of an earlier version also keeps this time between two batches.
     pub interval_ms: u16,
     /// The size of a batch, rounded up to a segment.
     pub batch_bytes: NonZeroU32,

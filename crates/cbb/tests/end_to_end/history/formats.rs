@@ -7,6 +7,8 @@ use crate::harness::Workspace;
 use crate::investigation::stitching::wait_for_pending;
 use crate::operations::backup::{destroy_node, restore_cluster};
 use crate::robot_session::{enroll_robot, run_agent};
+use crate::stream::run_tail;
+use crate::transparency::{serve_witness, start_witness, wait_for_attestation};
 
 const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const OFFLINE_OPTIONS: &str = "--bundle incident.cbb --trust-root cluster/trust-root.json";
@@ -58,7 +60,7 @@ async fn write_fixture() {
     }
     let cluster = TestCluster::start_in(workspace, 3, "").await;
     cluster.run("site create plant").await.assert_success();
-    for robot in ["cart", "door", "relay"] {
+    for robot in ["cart", "door", "relay", "stolen"] {
         enroll_robot(&cluster, robot).await;
     }
     cluster.run("robot locate door --zone dock-7 --at 12.5,40").await.assert_success();
@@ -93,6 +95,8 @@ async fn write_fixture() {
     cluster.run("case note incident braked-late").await.assert_success();
     let is_saved = async || cluster.run("case export incident --saved --output /dev/null").await.status == 0;
     crate::harness::wait_until("the case's bundle is saved", async || is_saved().await.then_some(())).await;
+    record_with(&cluster, "stolen", "", &[create_event("cold", 0)]).await;
+    cluster.run("robot revoke stolen --reason theft").await.assert_success();
     archive_everything(&cluster).await;
     // A spool, a pending citation in a data file, and a write-ahead log.
     let spooled_events = [create_event("spooled", 0), json!({"type": "delayed", "age_ms": 100})];
@@ -106,7 +110,10 @@ async fn write_fixture() {
         find_files(&cluster, "/positions/").pop()
     };
     crate::harness::wait_until("the archive has a marker of a position", find_marker).await;
-    record_with(&cluster, "cart", "", &[create_event("unflushed", 0)]).await;
+    let mut witness = start_witness(&cluster, "insurer").await;
+    let witness_key = cluster.run("witness init insurer --data-dir insurer").await.assert_success().stdout;
+    run_tail(&cluster, "--cursor-file cursor").await.assert_success();
+    let streamed = record_with(&cluster, "cart", "", &[create_event("unflushed", 0)]).await.remove(0);
     let selection = close_window(&cluster, start, &["cart"]).await;
     wait_until_logged(&cluster, &selection).await;
     cluster.run("backup --output backup").await.assert_success();
@@ -122,11 +129,14 @@ async fn write_fixture() {
         "robot_with_loss": "relay",
         "case": "incident",
         "erasure": "DSR-17",
+        "witness_key": witness_key,
+        "streamed": streamed["hash"],
     });
     std::fs::write(cluster.get_path("expected.json"), format!("{expected}\n")).unwrap();
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
+    witness.kill().await.unwrap();
     // Each repeated export has kept the bundle before it.
     let kept_bundles = (1..).map(|number| cluster.get_path(format!("incident.{number}.cbb")));
     kept_bundles.take_while(|path| path.exists()).for_each(|path| std::fs::remove_file(path).unwrap());
@@ -155,7 +165,19 @@ async fn check_fixture(directory: &Path) {
     let answer = run_query(&cluster, selection).await;
     assert_eq!(list_recorded_fields(&answer), expected["events"]);
     assert!(list_reasons(&answer).contains(&"cart expired".into()));
+    let mut witness = None;
+    if let Some(key) = expected["witness_key"].as_str() {
+        witness = Some(serve_witness(&cluster, "insurer", key).await);
+        wait_for_attestation(&cluster, "witnessed_size").await;
+    }
     assert!(is_logged(&export_and_verify(&cluster, selection).await));
+    if witness.is_some() {
+        cluster.run("witness reports --data-dir insurer").await.assert_success();
+    }
+    if let Some(hash) = expected["streamed"].as_str() {
+        let output = run_tail(&cluster, "--cursor-file cursor --type unflushed").await.assert_success().stdout;
+        assert!(output.contains(hash), "{output}");
+    }
     assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
     assert!(cluster.run("hold list").await.assert_success().stdout.contains("claim"));
     assert!(cluster.run("audit").await.assert_success().stdout.contains("hold.create"));

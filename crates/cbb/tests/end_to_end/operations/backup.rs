@@ -119,7 +119,7 @@ async fn restore_refuses_a_damaged_backup_and_a_wrong_node() {
     let variants: [(&[u8], &str); 4] = [
         (&bytes[..bytes.len() - 1], "is damaged"),
         (&bytes[..20], "is damaged"),
-        (b"cbb backup 4\n", "another format version"),
+        (b"cbb backup 5\n", "another format version"),
         (b"", "not a cbb backup"),
     ];
     for (contents, expected_message) in variants {

@@ -32,7 +32,7 @@ pub(super) enum SectionKind {
     Excerpts = 5,
     /// Segments of one chain that a replica has signed.
     Part = 6,
-    /// Deferred payloads, from version 4.
+    /// Deferred payloads, from version 5.
     Payloads = 7,
 }
 

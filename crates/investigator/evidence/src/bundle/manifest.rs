@@ -31,7 +31,7 @@ pub struct Claims {
     pub covered: Vec<String>,
     /// Each incomplete robot with each of its reasons, sorted by robot and then by reason name.
     pub incomplete: Vec<(String, Reason)>,
-    /// The robots that are neither covered nor incomplete, sorted. From version 4.
+    /// The robots that are neither covered nor incomplete, sorted. From version 5.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspended: Vec<String>,
     /// The selected robots, sorted.

@@ -130,7 +130,9 @@ fn decode_robot(header: &EvidenceHeader, robot: RobotDocument) -> Result<RobotEv
         }
         _ => return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version")),
     };
-    if header.version < BundleVersion::V4 && record.has_version_4_field() {
+    if (header.version < BundleVersion::V4 && record.has_version_4_field())
+        || (header.version < BundleVersion::V5 && !record.service_changes.is_empty())
+    {
         return Err(FormatError::malformed(REGISTRY_FIELD, "a robot has the fields of another version"));
     }
     if !record.service_changes.is_sorted_by_key(|change| change.since) {

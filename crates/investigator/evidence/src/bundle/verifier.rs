@@ -94,7 +94,7 @@ pub fn read_bundle(
         return Err(FormatError::malformed("the registry section", "unknown field `indexed_absence`").into());
     }
     let (payload_sections, sections): (Vec<_>, _) =
-        sections.into_iter().partition(|section| version >= BundleVersion::V4 && is_payload_section(section));
+        sections.into_iter().partition(|section| version >= BundleVersion::V5 && is_payload_section(section));
     let payloads = executor.try_map(payload_sections, |section| decode_payload_section(&section))?;
     evidence.header.deferred_payloads.extend(payloads.into_iter().flatten());
     evidence.header.deferred_payloads.redaction = manifest.export.redaction.clone().into();

@@ -18,6 +18,8 @@ const VERSION_1_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..
 const VERSION_2_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-2");
 /// What the release with version 3 wrote.
 const VERSION_3_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-3");
+/// What the release with version 4 wrote.
+const VERSION_4_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-4");
 
 /// Returns what any verifier must compute. An event is `[robot, sequence, context, earliest, latest]`.
 fn describe_answer(bundle: &VerifiedBundle) -> Value {
@@ -92,10 +94,20 @@ fn version_3_vectors_give_their_stated_results() {
 }
 
 #[test]
+fn version_4_vectors_give_their_stated_results() {
+    assert!(!check_vectors(Path::new(VERSION_4_DIRECTORY)).is_empty());
+}
+
+#[test]
 fn version_byte_must_equal_the_signed_version() {
-    for (directory, version) in
-        [(DIRECTORY, 1), (DIRECTORY, 3), (VERSION_1_DIRECTORY, 2), (VERSION_2_DIRECTORY, 3), (VERSION_3_DIRECTORY, 4)]
-    {
+    for (directory, version) in [
+        (DIRECTORY, 1),
+        (DIRECTORY, 4),
+        (VERSION_1_DIRECTORY, 2),
+        (VERSION_2_DIRECTORY, 3),
+        (VERSION_3_DIRECTORY, 4),
+        (VERSION_4_DIRECTORY, 5),
+    ] {
         let mut file = fs::read(Path::new(directory).join("zone.cbb")).unwrap();
         file[b"cbb bundle\n".len()] = version;
         assert!(verify(&file, 0).unwrap_err().to_string().contains("differs from the signed version"));

@@ -18,7 +18,7 @@ use super::trigger_copies::TriggerCopy;
 use crate::policy::{BundleVersion, PART_BYTES, StoredVersion, group_paths};
 
 /// A manifest and the copy of the triggers have types of the control state of this format version.
-const STATE_VERSION: u8 = 3;
+const STATE_VERSION: u8 = 4;
 const TRIGGERS_PATH: &str = "triggers";
 /// The limit on one request. It lets a part be written and read back at 1 MB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);

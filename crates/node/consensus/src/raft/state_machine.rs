@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use cbb_control_state::{ControlState, Fleet, Outcome, TruncatedState, Version1State, Version2State};
+use cbb_control_state::{ControlState, Fleet, Outcome, Version1State, Version2State, Version3State};
 use cbb_format::FleetId;
 use cbb_platform::{Platform, WorkClass};
 use futures::{Stream, TryStreamExt};
@@ -86,20 +86,21 @@ impl AppliedState {
         let decode_frame = |frame: Frame<'_>| match frame.version {
             1 => frame.decode(path).map(|fields: (_, _, Version1State, _)| Self::from_earlier_version(fields)),
             2 => frame.decode(path).map(|fields: (_, _, Version2State, _)| Self::from_earlier_version(fields)),
+            3 => frame.decode(path).map(|fields: (_, _, Version3State, _)| Self::from_earlier_version(fields)),
             _ => frame.decode(path),
         };
         Frame::parse(bytes).map(decode_frame).transpose()
     }
 
-    fn from_earlier_version<const FIELD_COUNT: usize>(
+    fn from_earlier_version(
         (log_id, membership, state, recent): (
             Option<LogId>,
             StoredMembership,
-            TruncatedState<FIELD_COUNT>,
+            impl Into<ControlState>,
             RecentProposals,
         ),
     ) -> Self {
-        Self { log_id, membership, state: state.0, recent }
+        Self { log_id, membership, state: state.into(), recent }
     }
 
     pub fn encode_snapshot(&self) -> Snapshot {

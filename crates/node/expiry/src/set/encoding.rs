@@ -12,7 +12,7 @@ use crate::{
 };
 
 #[derive(Serialize, Deserialize)]
-struct EncodedRanges {
+pub struct EncodedRanges {
     selection_index: usize,
     /// For each range: its distance from the end of the preceding range, and from its own start to its end.
     distances: Vec<(u64, u64)>,
@@ -28,6 +28,23 @@ pub(crate) struct EncodedSet {
     chains: Vec<EncodedChain>,
     /// Only the chains that an erasure concerns.
     erasures: BTreeMap<ChainId, (Vec<ErasedRanges>, Vec<PendingErasure>)>,
+}
+
+/// An [`ExpirySet`] of version 3 of the control state, which has no foreign deletions and no erasures.
+#[derive(Deserialize)]
+#[serde(try_from = "Version3Fields")]
+pub struct Version3ExpirySet(pub ExpirySet);
+
+type Version3Fields = (Vec<Arc<TypeSelection>>, Vec<(ChainId, Vec<EncodedRanges>, Vec<Release>, Vec<DueRun>)>);
+
+impl TryFrom<Version3Fields> for Version3ExpirySet {
+    type Error = &'static str;
+
+    fn try_from((selections, chains): Version3Fields) -> Result<Self, Self::Error> {
+        let convert_chain = |(chain, ranges, releases, runs)| (chain, ranges, releases, runs, Default::default());
+        let chains = chains.into_iter().map(convert_chain).collect();
+        EncodedSet { selections, chains, erasures: BTreeMap::new() }.try_into().map(Self)
+    }
 }
 
 fn encode_sequences(sequences: &SequenceSet) -> Vec<(u64, u64)> {

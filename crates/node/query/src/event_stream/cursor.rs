@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use crate::QueryError;
 
 /// Starts the text of a cursor, and names the version of its encoding.
-const PREFIX: &str = "c1.";
+const PREFIX: &str = "c2.";
+/// A cursor of version 1 ends before `finding_count`. Its reader has been told of no loss that only a finding names.
+const VERSION_1_PREFIX: &str = "c1.";
 /// With this many pending leaves, a shard stays behind at its next incomplete leaf.
 pub(super) const MAX_PENDING_LEAVES: usize = 64;
 /// Above this many pending leaves, a cursor forgets the oldest that it has reported as a gap.
@@ -65,8 +67,6 @@ pub struct StreamCursor {
     pub(super) head: EraMark,
     /// The number of the control state's gaps that have been reported.
     pub(super) gap_count: u32,
-    /// The number of the control state's finding records that have been examined for losses.
-    pub(super) finding_count: usize,
     /// Events that were received earlier are not delivered.
     pub(super) min_receipt_ns: i64,
     pub(super) next_index: u64,
@@ -75,6 +75,8 @@ pub struct StreamCursor {
     pub(super) pending: Vec<PendingLeaf>,
     /// When the pending leaves were last due, or 0 if there are none.
     pub(super) retry_time_ns: i64,
+    /// The number of the control state's finding records that have been examined for losses.
+    pub(super) finding_count: usize,
 }
 
 fn compute_fleet_checksum(state: &ControlState) -> u32 {
@@ -164,9 +166,15 @@ impl std::str::FromStr for StreamCursor {
     /// The checksum refuses a damaged cursor, which could otherwise skip events.
     fn from_str(text: &str) -> Result<Self, QueryError> {
         let parse = || {
-            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
+            let (missing_bytes, text): (&[u8], _) = match text.trim().split_at_checked(PREFIX.len())? {
+                (PREFIX, text) => (&[], text),
+                (VERSION_1_PREFIX, text) => (&[0], text),
+                _ => return None,
+            };
+            let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
             let (checksum, bytes) = bytes.split_first_chunk()?;
-            let cursor: Self = postcard::from_bytes(bytes).ok()?;
+            let fields = [bytes, missing_bytes].concat();
+            let (cursor, []) = postcard::take_from_bytes::<Self>(&fields).ok()? else { return None };
             let is_intact = u32::from_le_bytes(*checksum) == compute_checksum(bytes);
             (is_intact && cursor.pending.len() <= MAX_PENDING_LEAVES).then_some(cursor)
         };

@@ -100,15 +100,16 @@ impl AdmissionListener for RobotServer {
 pub(super) async fn serve_robot(server: Arc<RobotServer>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;
     let (mut reader, mut writer) = robot::split_connection(stream);
-    let (robot, lane, position) = match authenticate(&server, &mut reader, public_key, &remote_address).await {
-        Ok(identity) => identity,
-        Err(error) => return close_connection(writer, &error, &remote_address).await,
-    };
+    let Greeting { robot, lane, position, has_name } =
+        match authenticate(&server, &mut reader, public_key, &remote_address).await {
+            Ok(identity) => identity,
+            Err(error) => return close_connection(writer, &error, &remote_address).await,
+        };
     if is_removed_replica(&server.node, robot.id) {
         return redirect_robot(&server.node, public_key, reader, writer).await;
     }
     let description = format!("robot {} at {remote_address}", robot.name);
-    let session = RobotSession::new(robot.id, lane, public_key.get_id(), position.is_some(), description);
+    let session = RobotSession::new(robot.id, lane, public_key.get_id(), has_name && lane == Lane::Live, description);
     let position = position.and_then(|bytes| PresentedPosition::new(&server.node.control, &public_key, bytes));
     let connection = Connection::new(server.clone(), session, robot.get_site());
     let task = async move {
@@ -176,12 +177,21 @@ fn create_error(kind: io::ErrorKind, message: String) -> io::Error {
     io::Error::new(kind, message)
 }
 
+/// The first messages of an authenticated connection.
+struct Greeting {
+    robot: Arc<Robot>,
+    lane: Lane,
+    position: Option<Vec<u8>>,
+    /// Whether the robot has sent [`RobotMessage::Name`], as it does from version 3 of the protocol.
+    has_name: bool,
+}
+
 async fn authenticate(
     server: &Arc<RobotServer>,
     reader: &mut Reader,
     public_key: PublicKey,
     remote_address: &str,
-) -> io::Result<(Arc<Robot>, Lane, Option<Vec<u8>>)> {
+) -> io::Result<Greeting> {
     let mut states = server.node.control.subscribe();
     let _ = tokio::time::timeout(
         ENROLMENT_TIMEOUT,
@@ -207,14 +217,15 @@ async fn authenticate(
         RobotMessage::Position(bytes) => (Some(bytes), read_message().await?),
         message => (None, message),
     };
+    let has_name = matches!(hello, RobotMessage::Name(_));
     if let RobotMessage::Name(name) = &hello {
         if !state.robots.has_named_key(name, public_key.get_id()) {
             stats::add(&server.node.stats.unknown_key_connections, 1);
             // The position shows the history that has enrolled the key under that name.
             position.and_then(|bytes| PresentedPosition::new(&server.node.control, &public_key, bytes));
             let cause = format!(
-                "key_id={} is enrolled for robot {:?}, not for the name in this robot's directory; import the disks of the \
-                 cluster history that enrolled that name",
+                "key_id={} is enrolled for robot {:?}, not for the name in this robot's directory; restore `name` in \
+                 robot.toml if it was edited, or else import the disks of the cluster history that enrolled that name",
                 public_key.get_id(),
                 robot.name
             );
@@ -223,7 +234,9 @@ async fn authenticate(
         hello = read_message().await?;
     }
     match hello {
-        RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => Ok((robot.clone(), lane, position)),
+        RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => {
+            Ok(Greeting { robot: robot.clone(), lane, position, has_name })
+        }
         RobotMessage::Hello { fleet, .. } => Err(create_error(
             io::ErrorKind::PermissionDenied,
             format!("the robot belongs to fleet {fleet}, not {}", state.fleet.id),

@@ -11,7 +11,7 @@ use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::ControlError;
 pub use cbb_consensus::save_superseded_state;
 use cbb_control_state::{
-    Command, CommandError, ControlState, RECOVERY_PASS_COUNT, Restoration, TruncatedState, Version1State, Version2State,
+    Command, CommandError, ControlState, RECOVERY_PASS_COUNT, Restoration, Version1State, Version2State, Version3State,
 };
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId, PublicKey};
@@ -26,7 +26,8 @@ use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
 
 /// A backup file is this line, the SHA-256 of the rest, and a [`Backup`] in postcard.
-const HEADER: &str = "cbb backup 3\n";
+const HEADER: &str = "cbb backup 4\n";
+const VERSION_3_HEADER: &str = "cbb backup 3\n";
 const VERSION_2_HEADER: &str = "cbb backup 2\n";
 const VERSION_1_HEADER: &str = "cbb backup 1\n";
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -223,7 +224,7 @@ impl Backup {
 
     /// Checks and decodes the contents of a backup file.
     pub fn decode(bytes: &[u8]) -> Result<Self, BackupError> {
-        let mut headers = [HEADER, VERSION_2_HEADER, VERSION_1_HEADER].into_iter();
+        let mut headers = [HEADER, VERSION_3_HEADER, VERSION_2_HEADER, VERSION_1_HEADER].into_iter();
         let (header, contents) = match headers.find_map(|header| Some((header, bytes.strip_prefix(header.as_bytes())?)))
         {
             Some(parts) => parts,
@@ -236,6 +237,8 @@ impl Backup {
                     .map(|fields: EarlierFields<Version1State>| Self::from_earlier_version(fields)),
                 VERSION_2_HEADER => postcard::from_bytes(body)
                     .map(|fields: EarlierFields<Version2State>| Self::from_earlier_version(fields)),
+                VERSION_3_HEADER => postcard::from_bytes(body)
+                    .map(|fields: EarlierFields<Version3State>| Self::from_earlier_version(fields)),
                 _ => postcard::from_bytes(body),
             },
             _ => return Err(BackupError::Damaged("its checksum does not match".to_owned())),
@@ -243,9 +246,9 @@ impl Backup {
         backup.map_err(|error| BackupError::Damaged(error.to_string()))
     }
 
-    fn from_earlier_version<const FIELD_COUNT: usize>(fields: EarlierFields<TruncatedState<FIELD_COUNT>>) -> Self {
-        let (time, is_confirmed, unreachable_nodes, TruncatedState(state), authority, keys) = fields;
-        Self { time, is_confirmed, unreachable_nodes, state, authority, keys }
+    fn from_earlier_version(fields: EarlierFields<impl Into<ControlState>>) -> Self {
+        let (time, is_confirmed, unreachable_nodes, state, authority, keys) = fields;
+        Self { time, is_confirmed, unreachable_nodes, state: state.into(), authority, keys }
     }
 
     /// Writes the identity file of the stopped node called `name`. Returns `false` if the node keeps its own key.

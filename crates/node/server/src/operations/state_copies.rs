@@ -1,20 +1,21 @@
 //! Reads the archive's copies of the control state.
 
 use cbb_archive::{ArchiveError, EncryptedObjects};
-use cbb_control_state::{ControlState, Version2State};
-use serde::{Deserialize, Serialize};
+use cbb_control_state::{ControlState, Version2State, Version3State};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::audit::ArchivedLengths;
 
 /// A copy is `control/NUMBER-VERSION-NODE`. Nodes write concurrently, and no two may write one path.
 pub(super) const PREFIX: &str = "control";
 /// The format version of a copy, which equals the version of the control state in the copy.
-pub(super) const FORMAT_VERSION: u8 = 3;
+pub(super) const FORMAT_VERSION: u8 = 4;
 /// The earlier copies that stay, in case the latest is damaged.
 pub(super) const KEPT_COPY_COUNT: usize = 2;
 
 /// One copy of the control state.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub(super) struct ArchivedState {
     /// `state` has every change that was committed before this time.
     pub time: i64,
@@ -25,15 +26,19 @@ pub(super) struct ArchivedState {
 impl ArchivedState {
     /// Returns nothing if `bytes` are malformed, and fails if `version` is that of a later release.
     fn decode(path: &str, version: u8, bytes: &[u8]) -> Result<Option<Self>, ArchiveError> {
-        let convert =
-            |(time, audit_lengths, state): (_, _, Version2State)| Self { time, audit_lengths, state: state.0 };
         match version {
-            2 => Ok(postcard::from_bytes(bytes).ok().map(convert)),
-            FORMAT_VERSION => Ok(postcard::from_bytes(bytes).ok()),
+            2 => Ok(Self::decode_fields::<Version2State>(bytes)),
+            3 => Ok(Self::decode_fields::<Version3State>(bytes)),
+            FORMAT_VERSION => Ok(Self::decode_fields::<ControlState>(bytes)),
             _ => Err(ArchiveError::Config(format!(
                 "{path} has format version {version}; this release reads up to {FORMAT_VERSION}"
             ))),
         }
+    }
+
+    fn decode_fields<State: DeserializeOwned + Into<ControlState>>(bytes: &[u8]) -> Option<Self> {
+        let (time, audit_lengths, state): (_, _, State) = postcard::from_bytes(bytes).ok()?;
+        Some(Self { time, audit_lengths, state: state.into() })
     }
 }
 

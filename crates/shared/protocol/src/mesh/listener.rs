@@ -41,7 +41,7 @@ const MIN_REQUEST_COST_BYTES: usize = 16 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) async fn accept_connections(shared: Arc<MeshState>, mut listener: Box<dyn Listener>) {
-    let acceptor = shared.keys.create_acceptor(&[PROTOCOL, robot::PROTOCOL, robot::VERSION_1_PROTOCOL]);
+    let acceptor = shared.keys.create_acceptor(&[&[PROTOCOL], &robot::ACCEPTED_PROTOCOLS[..]].concat());
     let handshakes = ConnectionTable::default();
     let turns = Arc::new(Semaphore::new(shared.platform.executor.get_parallelism()));
     loop {
@@ -109,7 +109,7 @@ async fn route_connection(
 ) -> io::Result<()> {
     let handshake = async {
         let hello = HelloRecord::read(&mut stream).await?;
-        if !hello.offers_protocol(robot::PROTOCOL) && !hello.offers_protocol(robot::VERSION_1_PROTOCOL) {
+        if !robot::ACCEPTED_PROTOCOLS.iter().any(|protocol| hello.offers_protocol(protocol)) {
             return acceptor.accept(stream, hello).await;
         }
         let turn = acquire_handshake_turn(turns, &mut stream).await?;
@@ -118,7 +118,7 @@ async fn route_connection(
         tokio::join!(biased; acceptor.accept(stream, hello), release).0
     };
     let (stream, protocol, public_key) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    if protocol == robot::PROTOCOL || protocol == robot::VERSION_1_PROTOCOL {
+    if robot::ACCEPTED_PROTOCOLS.contains(&&protocol[..]) {
         let handler = shared
             .robot_handler
             .read()

@@ -154,8 +154,11 @@ fn export(answer: &Answer) -> Vec<u8> {
 }
 
 fn export_locations(version: BundleVersion) -> Vec<u8> {
-    let mut file =
-        export(&evaluate_with(record_locations(), EvidenceHeader { version, ..create_header(select_disc()) }));
+    export_in_version(record_locations(), select_disc(), version)
+}
+
+pub(super) fn export_in_version(robots: Vec<Robot>, selection: Selection, version: BundleVersion) -> Vec<u8> {
+    let mut file = export(&evaluate_with(robots, EvidenceHeader { version, ..create_header(selection) }));
     file[b"cbb bundle\n".len()] = version.into();
     file
 }

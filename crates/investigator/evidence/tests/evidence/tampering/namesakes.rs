@@ -23,13 +23,13 @@ impl Suite {
             })
         };
         let description = "The genesis entry has the robot's name without its suffix";
-        self.accept("namesake", description, 0, rename("cart~0123456789ab", BundleVersion::V4));
+        self.accept("namesake", description, 0, rename("cart~0123456789ab", BundleVersion::default()));
         let description = "The robot of that bundle under its own name, in version 3";
         self.accept("own-name-version-3", description, 0, rename("cart", BundleVersion::V3));
         for (case, description, name, version) in [
             ("namesake-version-3", "A namesake in version 3", "cart~0123456789ab", BundleVersion::V3),
-            ("namesake-with-short-suffix", "A suffix of 11 digits", "cart~0123456789a", BundleVersion::V4),
-            ("namesake-of-other-robot", "Another name before the suffix", "tug~0123456789ab", BundleVersion::V4),
+            ("namesake-with-short-suffix", "A suffix of 11 digits", "cart~0123456789a", BundleVersion::default()),
+            ("namesake-of-other-robot", "Another name before the suffix", "tug~0123456789ab", BundleVersion::default()),
         ] {
             self.reject(case, description, 0, "genesis", rename(name, version));
         }

@@ -1,8 +1,10 @@
 //! Bundles of robots that sign watermarks.
 
+use cbb_evidence::BundleVersion;
 use cbb_format::EntryDelay;
 
 use super::Suite;
+use super::discontinuities::export_in_version;
 use super::forgery::forge;
 use crate::at;
 use crate::recorder::{export, select};
@@ -78,6 +80,8 @@ impl Suite {
         self.accept("unbounded-late-event", "A late event whose declaration names no source", 0, file);
         let file = export(&record_events_before_enrolment(), select(-3000, -100));
         self.accept("late-event-before-enrolment", "Late events that precede the enrolment of their robots", 0, file);
+        let file = export_in_version(record_events_before_enrolment(), select(-3000, -100), BundleVersion::V4);
+        self.accept("late-event-before-enrolment-version-4", "Version 4 lists none of those events", 0, file);
         let file = export(&record_unanchored_losses().map(|(robot, _)| robot), select(6000, 12_000));
         self.accept("loss-floors", "Losses in runs without an anchor, which start at a watermark", 0, file);
         let file = export(&[record_relay_lost_across_reboot()], select(6000, 21_000));
