@@ -81,6 +81,8 @@ impl Node {
             && self.history.state_archiver.has_recovered_superseded_states.load(std::sync::atomic::Ordering::Relaxed)
             && status.leader.is_some()
             && self.audit.count_missing_chains().is_some()
+            // Until then it would have to recover a new shard from both of its other replicas.
+            && self.replica.can_join_shards()
             && self.replica.get_status().recovering_shards.is_empty()
     }
 

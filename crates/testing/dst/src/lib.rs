@@ -29,7 +29,10 @@ mod operator;
 #[cfg(test)]
 mod overload;
 mod panics;
+mod parallel;
 mod question;
+#[cfg(test)]
+mod readiness;
 mod recovery;
 mod run;
 mod simulation;
@@ -38,4 +41,5 @@ mod truth;
 mod witness;
 
 pub use investigator::Defect;
+pub use parallel::map_in_parallel;
 pub use run::{Outcome, Variant, is_recovery_seed, run_seed, run_variant};
