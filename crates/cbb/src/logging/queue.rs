@@ -73,22 +73,42 @@ impl Write for &LogQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader};
+    use std::sync::mpsc::{SyncSender, sync_channel};
 
     use super::*;
 
+    /// An output whose every write blocks until the test receives it.
+    struct RendezvousOutput(SyncSender<Vec<u8>>);
+
+    impl Write for RendezvousOutput {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.send(bytes.to_vec()).map(|()| bytes.len()).map_err(io::Error::other)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
     #[test]
     fn blocked_output_costs_bounded_memory_and_gets_whole_lines_afterwards() {
-        let (reader, writer) = io::pipe().unwrap();
-        let (queue, line) = (LogQueue::start(writer), "x".repeat(999));
-        (0..10_000).for_each(|_| (&queue).write_all(format!("{line}\n").as_bytes()).unwrap());
+        let (sender, writes) = sync_channel(0);
+        let queue = LogQueue::start(RendezvousOutput(sender));
+        (&queue).write_all(b"first\n").unwrap();
+        // The thread resets the queue and its counter when it takes this line, and then blocks.
+        while !queue.0.0.lock().is_writing {
+            std::thread::yield_now();
+        }
+        let lines = Vec::from_iter((0..10_000).map(|index| format!("{index:999}\n").into_bytes()));
+        lines.iter().for_each(|line| (&queue).write_all(line).unwrap());
         assert!(!queue.wait_until_empty(Duration::ZERO));
-        assert!(queue.0.0.lock().dropped_line_count > 7_000);
-        let count_lines =
-            move || BufReader::new(reader).lines().take_while(|read| *read.as_ref().unwrap() == line).count();
-        let counter = std::thread::spawn(count_lines);
+        let queued_line_count = MAX_QUEUED_BYTES.div_ceil(lines[0].len());
+        assert_eq!(queue.0.0.lock().dropped_line_count, (lines.len() - queued_line_count) as u64);
+
+        assert_eq!(writes.recv().unwrap(), b"first\n");
+        assert!(writes.iter().take(queued_line_count).eq(lines[..queued_line_count].iter().cloned()));
         assert!(queue.wait_until_empty(Duration::from_secs(60)));
         (&queue).write_all(b"end\n").unwrap();
-        assert!((1_000..3_000).contains(&counter.join().unwrap()));
+        assert_eq!(writes.recv().unwrap(), b"end\n");
     }
 }
