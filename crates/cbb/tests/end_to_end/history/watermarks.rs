@@ -75,10 +75,11 @@ async fn robot_is_covered_once_its_slowest_source_has_passed_the_window() {
     record_ticks(&robot, Duration::from_secs(5)).await;
     camera.advance_watermark(robot.get_monotonic_time());
     archive_everything(&cluster).await;
-    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     // The extent ages from its last record, which the running robot has sent just before the archiving.
-    let has_deleted = async || (run_job(&cluster, "retention apply", "deleted_entries").await > 0).then_some(());
-    wait_until("retention has deleted entries", has_deleted).await;
+    let due_time = Timestamp::now() + Duration::from_secs(1);
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    wait_until("the extent has the rule's age", async || (Timestamp::now() > due_time).then_some(())).await;
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
     assert_coverage(&cluster, &window, &[]).await;
 
     let (frame, time) = (

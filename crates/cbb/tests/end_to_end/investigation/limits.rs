@@ -11,7 +11,7 @@ use serde_json::json;
 use super::stitching::change_hash;
 use super::*;
 use crate::http::{get_loopback_address, read_administrator_token, send_request};
-use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot};
+use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot, upload_ranges};
 use crate::robot_session::{RunningAgent, list_events, run_query, select_since};
 
 const EVENT_COUNT: usize = 20_000;
@@ -45,12 +45,17 @@ async fn answers_while_more_stalled_readers_wait_than_fit_in_memory() {
 
 #[tokio::test]
 async fn refuses_only_what_exceeds_memory_and_spill_files_together() {
-    let (cluster, request) = start_with_events("[query]\nmemory_mib = 2\nspill_mib = 1").await;
-    // A search reads the whole record of its match, and the size of a burst's records depends on the agent's speed.
-    record_event(&cluster, "cart", json!({"type": "scan", "payload": "obstacle"})).await;
-    let selection = format!("--site plant --from {} --to {}", request.selection.from, Timestamp::now());
+    // A search reads the whole record of its match. The size of an agent's records would depend on its speed.
+    const RECORD_EVENT_COUNT: u64 = 500;
+    let cluster = TestCluster::start_with(3, "[query]\nmemory_mib = 2\nspill_mib = 1").await;
+    let (mut robot, start) = (RawRobot::enroll(&cluster, "cart").await, Timestamp::now());
+    (0..EVENT_COUNT).for_each(|index| robot.record("scan", format!("{index:600}").as_bytes(), |_| {}));
+    let first_sequences = (FIRST_EVENT..FIRST_EVENT + EVENT_COUNT as u64).step_by(RECORD_EVENT_COUNT as usize);
+    let ranges = first_sequences.map(|first| (first, first + RECORD_EVENT_COUNT - 1));
+    upload_ranges(&robot, &Vec::from_iter([(FIRST_EVENT - 1, FIRST_EVENT - 1)].into_iter().chain(ranges))).await;
+    let selection = select_since(start);
     cluster.run(&format!("export {selection} --output large.cbb")).await.assert_error(2, "raise query.spill_mib");
-    let found = cluster.run(&format!("search {selection} --text obstacle --format json")).await.parse_json();
+    let found = cluster.run(&format!("search {selection} --text 19999 --format json")).await.parse_json();
     assert_eq!(list_types(&found["events"]), ["scan"]);
 }
 
