@@ -140,7 +140,7 @@ async fn list_reasons_at(cluster: &TestCluster, time: Timestamp, options: &str) 
     wait_until("the window is sealed", async || {
         let answer = run_query(cluster, &format!("--site plant --from {time} --to {time} {options}")).await;
         let reasons = BTreeSet::from_iter(list_field(&answer["incomplete"], "reason").into_iter().map(String::from));
-        (!reasons.contains("not_sealed") && !reasons.contains("backlog_pending")).then_some(reasons)
+        (crate::robot_session::is_sealed(&answer, "cart") && !reasons.contains("backlog_pending")).then_some(reasons)
     })
     .await
 }

@@ -7,15 +7,16 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use cbb_cluster::{ClusterOptions, LocalCluster};
-use serde_json::Value;
+use cbb_api::status::{CLUSTER_STATUS_PATH, ClusterStatus, NodeState};
+use cbb_cluster::{ClusterOptions, LocalCluster, format_node_name};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, timeout};
 
 /// The binary under test.
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_cbb");
 /// Ends a hung test; long enough for a loaded machine.
-const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A finished command.
 #[derive(Debug)]
@@ -159,6 +160,31 @@ pub async fn wait_until<T>(description: &str, mut probe: impl AsyncFnMut() -> Op
         assert!(Instant::now() < deadline, "timeout while waiting until {description}");
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// Waits until the nodes `indexes`, a majority, have overcome the last fault. Each of them then reaches the others,
+/// has caught up on its shards, issues time, and answers for the site `plant` with a quorum and a confirmed registry,
+/// and exactly one of them leads.
+///
+/// Call it after a fault or its end, unless the transition is the test's subject.
+pub async fn wait_until_settled(cluster: &TestCluster, indexes: &[usize]) {
+    let is_settled = async |&index: &usize| {
+        let client = cluster.nodes.client().with_single_endpoint(index);
+        let status: ClusterStatus = client.get_json(CLUSTER_STATUS_PATH).await.ok()?;
+        let mut leader_count = 0;
+        for name in indexes.iter().map(|peer| format_node_name(*peer)) {
+            let details = status.nodes.iter().find(|member| member.name == name)?.details.as_ref()?;
+            (details.state == NodeState::Up && details.is_time_confirmed).then_some(())?;
+            leader_count += usize::from(details.is_leader);
+        }
+        let time = jiff::Timestamp::now().to_string();
+        let query = json!({"selection": {"site": "plant", "from": time, "to": time}});
+        let answer: Value = client.post_json("/v1/query", &query).await.ok()?;
+        (leader_count == 1 && answer["registry_confirmed"] == true && answer["fork_absence_confirmed"] == true)
+            .then_some(())
+    };
+    let probe = async || futures::future::join_all(indexes.iter().map(is_settled)).await.into_iter().collect();
+    wait_until(&format!("the nodes {indexes:?} are settled"), probe).await
 }
 
 /// Returns the string `field` of each object in the JSON array `rows`.

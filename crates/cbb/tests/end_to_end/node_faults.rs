@@ -1,15 +1,25 @@
 //! Injects faults into the nodes of a test cluster.
 
+use std::time::{Duration, Instant};
+
 use cbb_fleet_simulator::NodeFaults;
 
-use crate::harness::TestCluster;
+use crate::harness::{TEST_TIMEOUT, TestCluster};
 
 /// The node setting that the functions of this module need.
 pub const FAULT_SETTING: &str = "fault_injection_file = 'faults.json'\n";
 
-/// Replaces the faults of node `index`.
+/// Replaces the faults of node `index`, and blocks until it has applied them, unless it is stopped or paused.
 pub fn set_faults(cluster: &TestCluster, index: usize, faults: NodeFaults) {
-    faults.write_file(&cluster.nodes.get_node_config_path(index).with_file_name("faults.json")).unwrap();
+    let Some(path) = &cluster.nodes.get_node_config(index).fault_injection_file else {
+        return assert_eq!(faults, NodeFaults::default(), "node {index} was started without FAULT_SETTING");
+    };
+    faults.write_file(path).unwrap();
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !faults.is_applied(path) && cluster.nodes.is_node_running(index).unwrap() {
+        assert!(Instant::now() < deadline, "timeout while waiting until node {index} has applied {faults:?}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
 }
 
 /// Cuts the links between node `index` and each of `peer_indexes`, in place of their other faults.

@@ -43,7 +43,7 @@ async fn stale_node_that_has_a_leader_refuses_a_revoked_token() {
     let stale_index = (leader_index + 1) % 3;
     let (token, id) = create_token(&cluster, stale_index).await;
     let faults = NodeFaults { available_bytes: Some(0), ..NodeFaults::default() };
-    faults.write_file(&cluster.nodes.get_node_config_path(stale_index).with_file_name("faults.json")).unwrap();
+    crate::node_faults::set_faults(&cluster, stale_index, faults);
     let has_stopped_applying = async || {
         create_token(&cluster, leader_index).await;
         cluster.run("status").await.stdout.contains("cannot write the control state").then_some(())

@@ -39,9 +39,7 @@ async fn query_sealed_window(cluster: &TestCluster, start: Timestamp) -> Value {
     wait_until("the chain is sealed past the window", async || {
         run_agent(cluster, "cart", "", "").await.assert_success();
         let answer = run_query(cluster, &selection).await;
-        let rows = answer["incomplete"].as_array().unwrap();
-        let is_open = |row: &Value| row["reason"] == "not_sealed" && row["robot"] == "cart";
-        (!rows.iter().any(is_open)).then_some(answer)
+        is_sealed(&answer, "cart").then_some(answer)
     })
     .await
 }

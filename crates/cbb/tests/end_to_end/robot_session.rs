@@ -107,6 +107,12 @@ pub async fn run_query(workspace: &Workspace, options: &str) -> Value {
     workspace.run(&format!("query {options} --format json")).await.parse_json()
 }
 
+/// Returns whether `answer` shows that `robot` is sealed past its window. One that lacks replicas cannot show that.
+pub fn is_sealed(answer: &Value, robot: &str) -> bool {
+    let mut spans = answer["incomplete"].as_array().unwrap().iter().filter(|span| span["robot"] == robot);
+    !spans.any(|span| span["reason"] == "not_sealed" || span["reason"] == "replicas_unavailable")
+}
+
 /// Returns the events of `answer` that are not context.
 pub fn list_events(answer: &Value) -> Vec<&Value> {
     answer["events"].as_array().unwrap().iter().filter(|event| event["context"] == false).collect()

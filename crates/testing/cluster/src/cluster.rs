@@ -148,9 +148,15 @@ impl LocalCluster {
         self.nodes[index].wait_until_stopped().await
     }
 
-    /// Sends `SIGSTOP`.
+    /// Sends `SIGSTOP` and waits until the process is paused.
     pub fn pause_node(&self, index: usize) -> Result<(), ClusterError> {
-        self.signal_running_node(index, Signal::STOP)
+        self.signal_running_node(index, Signal::STOP)?;
+        self.nodes[index].wait_until_paused()
+    }
+
+    /// Returns whether a node has a process that is not paused.
+    pub fn is_node_running(&self, index: usize) -> Result<bool, ClusterError> {
+        Ok(self.get_pid(index)?.is_some() && self.nodes[index].is_paused()? != Some(true))
     }
 
     /// Sends `SIGCONT`.

@@ -105,6 +105,28 @@ impl NodeProcess {
         }
     }
 
+    /// Returns whether a signal has paused the process, or `None` without a process or without `/proc`.
+    ///
+    /// Once one thread has stopped, no other returns from the kernel.
+    pub(crate) fn is_paused(&self) -> Result<Option<bool>, ClusterError> {
+        let Some(pid) = self.find_pid()? else { return Ok(None) };
+        let Ok(threads) = std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())) else { return Ok(None) };
+        let mut statuses = threads.flatten().flat_map(|thread| std::fs::read_to_string(thread.path().join("status")));
+        Ok(Some(statuses.any(|status| status.contains("\nState:\tT"))))
+    }
+
+    /// Blocks until `SIGSTOP` has taken effect. The other threads run on until the signalled one gets a processor.
+    pub(crate) fn wait_until_paused(&self) -> Result<(), ClusterError> {
+        let deadline = std::time::Instant::now() + TRANSITION_TIMEOUT;
+        while self.is_paused()? == Some(false) {
+            if std::time::Instant::now() > deadline {
+                return Err(self.build_timeout_error("paused", TRANSITION_TIMEOUT));
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
     pub(crate) async fn wait_until_stopped(&self) -> Result<(), ClusterError> {
         self.wait_until("stopped", || Ok(!self.poll_child() && self.find_pid()?.is_none())).await
     }

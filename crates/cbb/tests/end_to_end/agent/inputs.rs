@@ -117,6 +117,30 @@ async fn names_the_span_of_a_line_that_waited_in_a_pipe_for_a_restart() {
     assert_eq!(list_reasons_at(&cluster, earlier_time, "").await, BTreeSet::new());
 }
 
+/// The harness gives its agents a file as stdin, so this stands for `printf ... | cbb agent --stdio`.
+#[tokio::test]
+async fn line_in_a_new_pipe_is_covered_unless_it_has_waited_for_the_agents_start() {
+    /// The age of a pipe is known to a tick of the kernel's clock, and the agent keeps a margin.
+    const MIN_DECLARED_WAIT: Duration = Duration::from_millis(400);
+    let cluster = start_cluster_with_cart().await;
+    let start = Timestamp::now();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(b"{\"type\": \"stop\"}\n").unwrap();
+    let time = Timestamp::now();
+    drop(writer);
+    let mut agent = cluster.build_command("agent --stdio --robot-dir cart".split(' ')).stdin(reader).spawn().unwrap();
+    agent.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    let wait = start.duration_until(Timestamp::now()).unsigned_abs();
+    assert!(agent.wait_with_output().await.unwrap().status.success());
+
+    let agent = start_socket_agent(&cluster).await;
+    let reasons = list_reasons_at(&cluster, time, "").await;
+    stop_socket_agent(agent).await;
+    let is_expected = |reason: &String| reason == "overflow" && wait > MIN_DECLARED_WAIT;
+    assert!(reasons.iter().all(is_expected), "wait={wait:?} reasons={reasons:?}");
+    assert_eq!(list_types(&cluster, start).await, ["stop"]);
+}
+
 #[tokio::test]
 async fn names_the_span_of_a_line_that_waited_in_a_socket_pair_for_a_restart() {
     let cluster = start_cluster_with_cart().await;
@@ -627,7 +651,7 @@ async fn relay_that_restarts_with_other_inputs_is_expected_with_those_after_a_re
 async fn wait_for_settled_answer(cluster: &TestCluster, time: Timestamp) -> Value {
     wait_until("a watermark has passed the time", async || {
         let answer = run_query(cluster, &format!("--site plant --from {time} --to {time}")).await;
-        (!list_field(&answer["incomplete"], "reason").contains(&"not_sealed")).then_some(answer)
+        crate::robot_session::is_sealed(&answer, "cart").then_some(answer)
     })
     .await
 }

@@ -130,7 +130,7 @@ async fn repair_copies_the_start_of_a_third_branch() {
     let address = cluster.nodes.get_node_status(2).await.unwrap().address.to_string();
     let faults = NodeFaults { cuts: [(address, Default::default())].into(), ..NodeFaults::default() };
     cluster.nodes.stop_node(0).await.unwrap();
-    faults.write_file(&cluster.nodes.get_node_config_path(0).with_file_name("faults.json")).unwrap();
+    crate::node_faults::set_faults(&cluster, 0, faults);
     cluster.nodes.start_node(0).await.unwrap();
     wait_until("the coordinator serves", async || cluster.nodes.get_node_status(0).await.unwrap().details).await;
     robot.connect(0).await.upload(third.build_segment(6, 69)).await.unwrap();

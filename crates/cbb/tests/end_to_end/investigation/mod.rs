@@ -62,7 +62,7 @@ pub async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&st
             record_with(cluster, robot, "", &[]).await;
             let answer =
                 crate::robot_session::run_query(cluster, &format!("{selection} --robot {robot} --type none")).await;
-            (!list_reasons(&answer).iter().any(|row| row.ends_with("not_sealed"))).then_some(())
+            crate::robot_session::is_sealed(&answer, robot).then_some(())
         };
         crate::harness::wait_until("the robot is sealed past the window", probe).await;
     };

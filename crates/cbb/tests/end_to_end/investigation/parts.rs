@@ -309,7 +309,7 @@ async fn node_that_lacks_an_expiry_serves_no_part_of_an_earlier_plan() {
     wait_until("the node serves the part", async || (fetch_part().await.0 == 200).then_some(())).await;
 
     let faults = cbb_fleet_simulator::NodeFaults { available_bytes: Some(0), ..Default::default() };
-    faults.write_file(&cluster.nodes.get_node_config_path(stale_index).with_file_name("faults.json")).unwrap();
+    crate::node_faults::set_faults(&cluster, stale_index, faults);
     wait_until("the node cannot write", async || {
         cluster.run("retention set --other-types --max-age 1s").await;
         cluster.run("status").await.stdout.contains("cannot write the control state").then_some(())

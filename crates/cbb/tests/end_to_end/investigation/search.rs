@@ -113,6 +113,7 @@ async fn searches_and_counts_in_every_permitted_site() {
 async fn search_on_a_terminal_fails_over_from_an_isolated_node() {
     let cluster = start_with_robots(FAULT_SETTING, &["cart"]).await;
     cut_links(&cluster, 0, &[1, 2]);
+    crate::harness::wait_until_settled(&cluster, &[1, 2]).await;
     let start = Timestamp::now();
     record_event(&cluster, "cart", json!({"type": "collision"})).await;
     let selection = close_window(&cluster, start, &["cart"]).await;

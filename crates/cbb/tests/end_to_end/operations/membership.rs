@@ -217,12 +217,11 @@ async fn move_shard(cluster: &TestCluster, first_id: usize) {
 /// Delays the sync of the second manifest that node `index` writes from now on, and no later sync. The first
 /// manifest of a hand-off removes the shard's log records, and the second its robot.
 async fn stall_removal(cluster: &TestCluster, index: usize) {
-    /// A node reads its faults several times in this period.
-    const FAULT_READ_TIME: Duration = Duration::from_millis(150);
+    /// The write of a manifest reaches its sync within this period.
+    const SYNC_START_TIME: Duration = Duration::from_millis(150);
     let manifest_path = cluster.nodes.get_node_data_directory(index).join("store/MANIFEST.tmp");
-    let fault_path = cluster.nodes.get_node_config_path(index).with_file_name("faults.json");
     let set_sync_delay = |sync_delay_ms: u64| {
-        NodeFaults { sync_delay_ms, ..NodeFaults::default() }.write_file(&fault_path).unwrap();
+        crate::node_faults::set_faults(cluster, index, NodeFaults { sync_delay_ms, ..NodeFaults::default() });
     };
     let mut previous_inode = None;
     for (sync_delay_ms, timeout_seconds) in [(400, 8), (8000, 2)] {
@@ -231,7 +230,7 @@ async fn stall_removal(cluster: &TestCluster, index: usize) {
         let write =
             wait_until("a manifest is written", async || get_inode().filter(|inode| Some(*inode) != previous_inode));
         previous_inode = tokio::time::timeout(Duration::from_secs(timeout_seconds), write).await.ok();
-        tokio::time::sleep(FAULT_READ_TIME).await;
+        tokio::time::sleep(SYNC_START_TIME).await;
     }
     set_sync_delay(0);
 }

@@ -98,7 +98,7 @@ async fn covered_windows_verify_after_a_restore_that_lost_the_end_of_a_first_lea
         let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
         let answer = wait_until("a watermark has passed the window", async || {
             let answer = run_query(&cluster, &selection).await;
-            (!list_field(&answer["incomplete"], "reason").contains(&"not_sealed")).then_some(answer)
+            crate::robot_session::is_sealed(&answer, "cart").then_some(answer)
         });
         let is_covered = answer.await["covered"] == json!(["cart"]);
         (is_covered && list_finding_kinds(&cluster).await.contains(&"recorder_loss".to_owned())).then_some(selection)

@@ -1,5 +1,6 @@
 //! Faults inside a real node process. `cbb bench` writes them to a file; a node whose configuration
 //! names that file wraps its platform, and applies each change within a few milliseconds.
+//! It acknowledges a change by writing the faults to the same path with the added extension `applied`.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -52,10 +53,20 @@ impl NodeFaults {
         SystemFileSystem.replace_file(path, &serde_json::to_vec(self)?)
     }
 
+    /// Returns whether these are the last faults that a node with the fault file `path` has applied.
+    pub fn is_applied(&self, path: &Path) -> bool {
+        let bytes = std::fs::read(get_acknowledgement_path(path)).unwrap_or_default();
+        serde_json::from_slice::<Self>(&bytes).is_ok_and(|applied| applied == *self)
+    }
+
     /// A missing file means no faults.
     fn read_file(path: &Path) -> Self {
         std::fs::read(path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
     }
+}
+
+fn get_acknowledgement_path(fault_path: &Path) -> PathBuf {
+    fault_path.with_added_extension("applied")
 }
 
 /// What a file held at its last sync, as far as it has been changed since.
@@ -107,6 +118,14 @@ impl Injector {
             let links = self.links.lock();
             links.iter().for_each(|(address, link)| link.set_cut(faults.cuts.get(address).copied()));
             *self.faults.write() = faults;
+        }
+    }
+
+    fn apply_and_acknowledge(&self, faults: NodeFaults, path: &Path) {
+        self.apply_faults(faults.clone());
+        if !faults.is_applied(path) {
+            // The next poll repeats a failed write.
+            let _ = serde_json::to_vec(&faults).map(|bytes| std::fs::write(get_acknowledgement_path(path), bytes));
         }
     }
 }
@@ -280,11 +299,11 @@ pub fn create_faulty_platform(path: PathBuf) -> Platform {
         ..Injector::default()
     });
     let machine = FaultyMachine(injector.clone());
-    injector.apply_faults(faults);
+    injector.apply_and_acknowledge(faults, &path);
     std::thread::spawn(move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);
-            injector.apply_faults(NodeFaults::read_file(&path));
+            injector.apply_and_acknowledge(NodeFaults::read_file(&path), &path);
         }
     });
     let mut platform = Platform::system();
@@ -296,6 +315,23 @@ pub fn create_faulty_platform(path: PathBuf) -> Platform {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn acknowledges_faults_once_they_are_in_force() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("faults.json");
+        let platform = create_faulty_platform(path.clone());
+        assert!(NodeFaults::default().is_applied(&path));
+        for available_bytes in [1, 2, 1] {
+            let faults = NodeFaults { available_bytes: Some(available_bytes), ..NodeFaults::default() };
+            assert!(!faults.is_applied(&path));
+            faults.write_file(&path).unwrap();
+            while !faults.is_applied(&path) {
+                std::thread::yield_now();
+            }
+            assert_eq!(platform.file_system.get_available_bytes(directory.path()).unwrap(), available_bytes);
+        }
+    }
 
     #[test]
     fn roll_back_keeps_synced_writes_only() {
