@@ -1,13 +1,16 @@
 """A real cluster for the tests of every route onto a robot. `cbb` must be on PATH."""
 
 import contextlib
+import fcntl
 import itertools
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
@@ -53,9 +56,33 @@ def pause_process(process: subprocess.Popen[bytes]) -> Iterator[None]:
     process.send_signal(signal.SIGCONT)
 
 
-def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+def list_port_blocks() -> list[int]:
+    """Return the first port of each block of three, those in the ephemeral range last."""
+    first, last = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    ports = list(range(11_001, 65_533, 3))
+    random.shuffle(ports)
+    return sorted(ports, key=lambda port: first <= port <= last)
+
+
+def reserve_port(owner_directory: Path) -> int:
+    """Return a loopback port that nothing else takes while `owner_directory` exists.
+
+    The reservation is that of crates/testing/cluster/src/ports.rs, so clusters respect it.
+    """
+    reservations = Path(tempfile.gettempdir()) / f"cbb-ports-{os.getuid()}"
+    reservations.mkdir(0o700, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        lock = os.open(reservations, os.O_RDONLY)
+        stack.callback(os.close, lock)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        for port in list_port_blocks():
+            link = reservations / str(port)
+            if not link.exists():
+                link.unlink(missing_ok=True)
+                link.symlink_to(owner_directory)
+                with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+                    return port
+    raise RuntimeError(f"every block of ports is reserved in {reservations} or in use")
 
 
 class Fleet:

@@ -3,7 +3,7 @@
 import dataclasses
 
 import pytest
-from conftest import Fleet, find_free_port, run_command
+from conftest import Fleet, reserve_port, run_command
 
 import cbb
 
@@ -38,7 +38,7 @@ def test_raises_after_writing_a_bundle_without_a_required_cosignature(
 ) -> None:
     directory = isolated_fleet.directory
     key = run_command("cbb", "witness", "init", "witness.example", "--data-dir", directory / "w")
-    url = f"http://127.0.0.1:{find_free_port()}"
+    url = f"http://127.0.0.1:{reserve_port(directory)}"
     run_command("cbb", "log", "add-witness", key.strip(), "--url", url)
     selection = cbb.Selection("plant", "2020-01-01T00:00:00Z", "2020-01-01T00:00:30Z")
     with pytest.raises(cbb.VerificationError, match="does not verify"):

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 import rclpy
-from conftest import Fleet, find_free_port
+from conftest import Fleet, reserve_port
 from geometry_msgs.msg import PoseWithCovarianceStamped
 from rclpy.qos import QoSProfile
 from ros2_support import (
@@ -114,7 +114,7 @@ def test_recorder_node_records_through_a_discovery_server(
         (fleet.directory / name).write_text(LOOPBACK_PROFILE.format(settings=settings))
         monkeypatch.setenv("FASTDDS_DEFAULT_PROFILES_FILE", str(fleet.directory / name))
 
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     # LOCALHOST would replace the discovery settings of the profiles.
     monkeypatch.setenv("ROS_AUTOMATIC_DISCOVERY_RANGE", "SYSTEM_DEFAULT")
     select_profile("server.xml", SERVER_SETTINGS.format(port=port))

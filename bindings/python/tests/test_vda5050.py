@@ -21,7 +21,7 @@ import paho.mqtt.client
 import paho.mqtt.enums
 import paho.mqtt.publish
 import pytest
-from conftest import Fleet, find_free_port, pause_process, stop_process, wait_until
+from conftest import Fleet, pause_process, reserve_port, stop_process, wait_until
 
 import cbb
 
@@ -164,7 +164,7 @@ class Publisher:
 @pytest.mark.parametrize("version", ["2.1.0", "3.0.1"])
 def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) -> None:
     vehicle = Vehicle(version)
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     broker = start_broker(fleet, port)
     bridge = start_bridge(fleet, port)
 
@@ -219,7 +219,7 @@ def start_bridge(fleet: Fleet, port: int, *extra_options: str) -> subprocess.Pop
 
 
 def test_bridge_is_incomplete_from_its_enrolment_to_its_first_start(fleet: Fleet) -> None:
-    port, directory = find_free_port(), fleet.enroll_robot("bridge")
+    port, directory = reserve_port(fleet.directory), fleet.enroll_robot("bridge")
     instant = datetime.now(UTC)
     start_broker(fleet, port)
     options = [f"--robot-dir={directory}", "--host=127.0.0.1", f"--port={port}"]
@@ -232,7 +232,7 @@ def test_bridge_is_incomplete_from_its_enrolment_to_its_first_start(fleet: Fleet
 
 
 def test_oversized_retained_message_ends_no_session(fleet: Fleet) -> None:
-    port, topic = find_free_port(), "uagv/v2/hall/acme/7/state"
+    port, topic = reserve_port(fleet.directory), "uagv/v2/hall/acme/7/state"
     start_broker(fleet, port)
 
     def is_listening() -> bool:
@@ -253,7 +253,7 @@ def test_oversized_retained_message_ends_no_session(fleet: Fleet) -> None:
 
 
 def test_bridge_that_may_read_nothing_is_not_covered(fleet: Fleet) -> None:
-    port, access_list = find_free_port(), fleet.directory / "acl"
+    port, access_list = reserve_port(fleet.directory), fleet.directory / "acl"
     access_list.write_text("topic write #\n")
     start_broker(fleet, port, f"user {getpass.getuser()}\nacl_file {access_list}\n")
     command = ["cbb", "bridge", "vda5050", "--host=127.0.0.1", f"--port={port}"]
@@ -274,7 +274,7 @@ def test_bridge_that_may_read_nothing_is_not_covered(fleet: Fleet) -> None:
 def test_bridge_declares_the_span_of_a_delayed_message(
     fleet: Fleet, is_broker_paused: bool
 ) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     broker, publisher = start_broker(fleet, port), Publisher(port)
     bridge = start_bridge(fleet, port)
     vehicle = paho.mqtt.client.Client(paho.mqtt.enums.CallbackAPIVersion.VERSION2)
@@ -296,7 +296,7 @@ def test_bridge_declares_the_span_of_a_delayed_message(
 def test_late_pose_is_listed_at_its_timestamp(
     fleet: Fleet, delay_seconds: float, options: list[str]
 ) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port)
     start_bridge(fleet, port, *options)
     publisher = Publisher(port)
@@ -331,7 +331,7 @@ def test_late_pose_is_listed_at_its_timestamp(
 def test_answer_states_the_transit_that_a_tolerated_clock_can_hide(
     fleet: Fleet, options: list[str], lag_seconds: float, max_transit_ms: int | None
 ) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port)
     start_bridge(fleet, port, *options)
     publisher = Publisher(port)
@@ -350,7 +350,7 @@ def test_answer_states_the_transit_that_a_tolerated_clock_can_hide(
 
 
 def test_vehicle_whose_clock_is_beyond_the_bound_is_named(fleet: Fleet) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port)
     options = [f"--robot-dir={fleet.enroll_robot('bridge')}", "--host=127.0.0.1", f"--port={port}"]
     bridge = subprocess.Popen(["cbb", "bridge", "vda5050", *options], stderr=subprocess.PIPE)
@@ -372,7 +372,7 @@ def test_vehicle_whose_clock_is_beyond_the_bound_is_named(fleet: Fleet) -> None:
 
 
 def test_bridge_is_incomplete_while_a_vehicles_connection_is_broken(fleet: Fleet) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port)
     start_bridge(fleet, port)
     publisher = Publisher(port)
@@ -401,7 +401,7 @@ def restart_process(fleet: Fleet, process: subprocess.Popen[bytes], stop_signal:
 
 @pytest.mark.parametrize("fault", ["none", "stop", "crash", "broker"])
 def test_bridge_is_not_covered_before_a_skipped_state_is_revealed(fleet: Fleet, fault: str) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     broker, publisher = start_broker(fleet, port), Publisher(port)
     bridge = start_bridge(fleet, port)
     publisher.online_vehicles.append("8")
@@ -433,7 +433,7 @@ def test_bridge_is_not_covered_before_a_skipped_state_is_revealed(fleet: Fleet, 
 
 
 def test_silent_vehicle_is_declared_lost_by_name(fleet: Fleet) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port)
     start_bridge(fleet, port)
     publisher = Publisher(port)
@@ -447,7 +447,7 @@ def test_silent_vehicle_is_declared_lost_by_name(fleet: Fleet) -> None:
 def test_offline_from_an_earlier_subscription_hides_no_last_will(
     fleet: Fleet, is_broker_restarted: bool, connection_state: str
 ) -> None:
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     broker, publisher = start_broker(fleet, port), Publisher(port)
     bridge = start_bridge(fleet, port)
     publisher.publish_message("7/connection", {"connectionState": "OFFLINE"})
@@ -465,7 +465,7 @@ def test_offline_from_an_earlier_subscription_hides_no_last_will(
 
 def test_answer_states_that_the_last_message_of_a_sporadic_topic_can_be_lost(fleet: Fleet) -> None:
     """A message that the broker drops and one that is never sent give the bridge the same bytes."""
-    port = find_free_port()
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port)
     start_bridge(fleet, port)
     publisher = Publisher(port)
@@ -485,7 +485,8 @@ def test_answer_states_that_the_last_message_of_a_sporadic_topic_can_be_lost(fle
 @pytest.mark.parametrize("name", ["state", "visualization"])
 def test_each_message_that_a_congested_broker_drops_is_declared(fleet: Fleet, name: str) -> None:
     # The burst of 30 MB exceeds the broker's queue and both socket buffers.
-    port, topic, message_count = find_free_port(), f"uagv/v2/acme/healthy/{name}".encode(), 2000
+    topic, message_count = f"uagv/v2/acme/healthy/{name}".encode(), 2000
+    port = reserve_port(fleet.directory)
     start_broker(fleet, port, "max_queued_messages 100\n")
     bridge, publisher = start_bridge(fleet, port), Publisher(port)
 
