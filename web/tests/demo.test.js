@@ -7,6 +7,8 @@ import { after, before, describe, it } from "node:test";
 
 import { strFromU8, unzipSync } from "fflate";
 
+import { describeClockError, formatClockError } from "../src/core/format.js";
+import { parseTime } from "../src/core/time.js";
 import {
   assertAccessible,
   assertCanvasDraws,
@@ -78,6 +80,23 @@ describe("the demo's collision", () => {
     return page;
   }
 
+  /**
+   * Returns the bounds of the clock's error at each event of `robot` in the collision's bundle, in milliseconds.
+   * @param {string} robot
+   * @returns {{type: string, bounds: [number, number]}[]}
+   */
+  function listClockErrors(robot) {
+    const options = ["--bundle", "cluster/collision.cbb", ...TRUST_ROOT, "--robot", robot, "--format", "json"];
+    /** @type {{events: Record<string, string>[]}} */
+    const { events } = JSON.parse(workspace.runCommand(["query", ...options]));
+    return events
+      .filter((event) => event.robot === robot)
+      .map(({ type, wall_time: wallTime, earliest, latest }) => ({
+        type,
+        bounds: [parseTime(wallTime) - parseTime(latest), parseTime(wallTime) - parseTime(earliest)],
+      }));
+  }
+
   it("opens from the urgent event with its coverage, proof and key events", async (test) => {
     const page = await openCollision(test);
     await waitForText(page, "Complete: 55 robots covered");
@@ -119,12 +138,28 @@ describe("the demo's collision", () => {
       positions.toSorted((left, right) => left - right),
     );
     await page.getByLabel("Robot clocks").check();
-    const { 4: reverse, 6: brake, "−1.7 s": clockError } = await readCanvasTexts(timeline);
-    assert.ok(brake.x < reverse.x && clockError);
+    const texts = await readCanvasTexts(timeline);
+    const { 4: reverse, 6: brake } = texts;
+    assert.ok(brake.x < reverse.x);
+    // The width of the bounds follows the round trip of the cart's anchor, and so the machine's load.
+    const clockErrors = listClockErrors("cart-0412");
+    assert.deepEqual(
+      clockErrors.filter(({ bounds: [min, max] }) => !(min <= -1700 && max >= -1700)),
+      [],
+    );
+    assert.deepEqual(
+      [formatClockError([-1790, -1690]), describeClockError([-1790, -1690])],
+      ["−1.7 s", "1.7 s behind"],
+    );
+    assert.ok(
+      clockErrors.some(({ bounds }) => formatClockError(bounds) in texts),
+      `bounds: ${clockErrors[0].bounds}; drawn: ${Object.keys(texts).join(" | ")}`,
+    );
 
     await timeline.locator("canvas").click({ position: brake });
     await waitForText(page, '"distance_m": 1.9');
-    await waitForText(page, "1.7 s behind");
+    const [brakeError] = clockErrors.filter(({ type }) => type === "brake");
+    await waitForText(page, describeClockError(brakeError.bounds));
     assert.deepEqual(await listEventTypes(page, "Reacted to"), ["reverse", "obstacle_warning"]);
     const ancestors = (await listEventTypes(page, "What led to it")).filter((type) => !ROUTINE_TYPES.includes(type));
     assert.deepEqual(ancestors.reverse(), TRUE_ORDER.slice(0, 5));

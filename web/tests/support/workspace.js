@@ -36,6 +36,7 @@ export class Workspace {
         encoding: "utf8",
         stdio: [descriptor, "pipe", "pipe"],
         timeout: 600_000,
+        maxBuffer: Infinity,
       });
     } finally {
       closeSync(descriptor);
