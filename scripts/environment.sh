@@ -39,16 +39,33 @@ unpack_debian_program() {
 
 # Builds the binary and the C library, and puts their directory, $binary_directory, on PATH.
 # With `--examples`, Cargo resolves features as for the tests, so it reuses what they have compiled.
-# With $CBB_BUILD_TESTS, it also builds the Rust tests.
+# Its arguments are passed to Cargo.
 build_workspace() {
-  cargo build --locked --workspace --lib --bins --examples ${CBB_BUILD_TESTS:+--tests}
+  cargo build --locked --workspace --lib --bins --examples "$@"
   binary_directory=$(realpath "${CARGO_TARGET_DIR:-target}/debug")
   PATH="$binary_directory:$PATH"
 }
 
-# Prints how many tests of one check run at once: one for every four cores.
+# Usage: build_wheel OUTPUT_DIRECTORY
+# The wheel's dependencies have other features than the workspace's, so it has its own target directory.
+# Its Python environment is kept, because Cargo compiles the module again for an interpreter at another path.
+build_wheel() {
+  local environment="$CBB_TOOLS_DIRECTORY/maturin"
+  python3 -m venv "$environment"
+  "$environment/bin/pip" install --quiet --disable-pip-version-check \
+    --constraint bindings/python/requirements-test.txt maturin
+  "$environment/bin/maturin" build --locked --profile dev --compatibility linux --interpreter "$environment/bin/python" \
+    --manifest-path bindings/python/Cargo.toml --target-dir "${CARGO_TARGET_DIR:-target}/wheel" --out "$1"
+}
+
+# Prints the number of cores that the tests are to fill: the machine's, times $CBB_LOAD_FACTOR.
+count_cores() {
+  echo $(($(nproc) * ${CBB_LOAD_FACTOR:-1}))
+}
+
+# Prints how many checks, and how many tests of one check, run at once: one for every four cores.
 count_workers() {
-  echo $((($(nproc) + 3) / 4))
+  echo $((($(count_cores) + 3) / 4))
 }
 
 # Usage: create_python_environment ARGUMENT_OF_PIP_INSTALL...

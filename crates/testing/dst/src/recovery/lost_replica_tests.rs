@@ -264,11 +264,11 @@ async fn check_import_precedes_recovery(simulation: &mut Simulation, delay: Opti
 #[test]
 fn new_disk_beside_a_lost_replica_answers_only_once_the_import_is_pending() {
     let delays = [0, 50, 100, 150, 200, 300, 350, 750].map(|delay_ms| Some(Duration::from_millis(delay_ms)));
-    let threads = [None].into_iter().chain(delays).map(|delay| {
+    let outcomes = crate::map_in_parallel([None].into_iter().chain(delays), |delay| {
         let schedule = async move |simulation: &mut Simulation| check_import_precedes_recovery(simulation, delay).await;
-        std::thread::spawn(move || run_schedule(SEED, Variant::default(), Setup::default(), schedule))
+        run_schedule(SEED, Variant::default(), Setup::default(), schedule)
     });
-    let violations = Vec::from_iter(threads).into_iter().flat_map(|thread| thread.join().unwrap().violations);
+    let violations = outcomes.into_iter().flat_map(|outcome| outcome.violations);
     assert_eq!(Vec::from_iter(violations), [""; 0]);
 }
 
@@ -276,11 +276,12 @@ fn new_disk_beside_a_lost_replica_answers_only_once_the_import_is_pending() {
 fn second_lost_replica_starts_an_import_in_every_phase_of_the_move() {
     let delays =
         [0, 50, 100, 150, 300, 3000].map(|delay_ms| SecondDeclaration::AfterMove(Duration::from_millis(delay_ms)));
-    let threads = [SecondDeclaration::BeforeMove].into_iter().chain(delays).map(|second_declaration| {
-        let schedule =
-            async move |simulation: &mut Simulation| remove_two_replicas(simulation, second_declaration).await;
-        std::thread::spawn(move || run_schedule(SEED, Variant::default(), Setup::default(), schedule))
-    });
-    let violations = Vec::from_iter(threads).into_iter().flat_map(|thread| thread.join().unwrap().violations);
+    let outcomes =
+        crate::map_in_parallel([SecondDeclaration::BeforeMove].into_iter().chain(delays), |second_declaration| {
+            let schedule =
+                async move |simulation: &mut Simulation| remove_two_replicas(simulation, second_declaration).await;
+            run_schedule(SEED, Variant::default(), Setup::default(), schedule)
+        });
+    let violations = outcomes.into_iter().flat_map(|outcome| outcome.violations);
     assert_eq!(Vec::from_iter(violations), [""; 0]);
 }

@@ -209,9 +209,8 @@ fn finds_each_injected_defect_of_a_recovery() {
         (Defect::IgnoredHolds, "is_held=true"),
         (Defect::MissingCosignatures, "does not verify with the witness"),
     ];
-    let threads = cases.map(|(defect, _)| std::thread::spawn(move || run_with_defect(Some(defect))));
-    for ((defect, cause), thread) in cases.into_iter().zip(threads) {
-        let violations = thread.join().unwrap().violations;
+    let results = crate::map_in_parallel(cases, |(defect, _)| run_with_defect(Some(defect)).violations);
+    for ((defect, cause), violations) in cases.into_iter().zip(results) {
         assert!(violations.iter().any(|violation| violation.contains(cause)), "{defect:?} gave {violations:?}");
     }
 }

@@ -4,9 +4,7 @@ use cbb_dst::{Defect, Outcome, Variant, is_recovery_seed, run_seed, run_variant}
 
 /// Returns the outcome of each of `runs`, which run side by side.
 fn run_in_parallel(runs: impl IntoIterator<Item = (u64, Variant)>) -> Vec<Outcome> {
-    let start_run = |(seed, variant)| std::thread::spawn(move || run_variant(seed, variant));
-    let threads = Vec::from_iter(runs.into_iter().map(start_run));
-    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    cbb_dst::map_in_parallel(runs, |(seed, variant)| run_variant(seed, variant))
 }
 
 fn check_seeds(seeds: std::ops::Range<u64>) {
