@@ -87,3 +87,26 @@ The check also reviewed `abandoned_import_of_lost_replicas_becomes_a_finding`. I
 
 **Tests.** `recovery/lost_replica_tests.rs` of the simulation, the end-to-end tests `operations/removal.rs`, `operations/backup/import.rs` and `operations/backup/later_changes.rs`, `control_state/superseded.rs`,
 and the simulation's recovery seeds, which import every abandoned disk at their end.
+
+## An import travels in batches and fragments
+
+**Problem.** An import made one HTTP request for each stream and one for the whole control state. Real clusters showed that it ended at
+the rate limit with 4,200 robots, and at the size limit with 112,640 findings.
+
+| Option | Why not, or why |
+|---|---|
+| Exempt the route from both limits | It leaves one request of unbounded size, and 12,000 or more requests for 6,000 robots |
+| Only wait after status 429 | At 200 requests a second, the user's other commands are refused for the whole import |
+| Send the findings apart from the state | Tokens, maps, the expiry set, the list of chains and an audit chain have no useful bound either. It would be one more list to keep |
+| Let the sender download the cluster's state and send commands | It gives the sender every secret, and widens the race between a merged expiry and a new hold |
+| Batch and fragment in the channel (chosen) | It covers every request, and the sender and the receiver do not change. Only this option was built |
+
+A node answers a fragment with the index of one that it lacks, so a sender recovers from a restart or a failover without further state.
+The first design named the lowest missing index. On paper, that never completes behind a round-robin load balancer, so the index is random.
+
+No progress is stored. The merge is a difference of two states, and a comparison with the replicas skips saved records, so a repeated import
+redoes only the transfer of the state and the comparisons.
+
+One run had three nodes of a debug build on a shared, loaded machine, with the default limits, 6,197 robots and 200,000 findings, all in
+the lost period. The import was killed at 109,592 findings, and again during the records. The gap was open after both. The third attempt
+took 14 s, saved 92,817 entries and skipped 355,637. The other two disks took 8 s and 4 s. All 54,479 events of the 6,000 simulated robots were counted again.

@@ -118,10 +118,19 @@ impl Findings {
 
     /// Records `finding` or the revision that it causes, unless it is known or over the quota.
     pub(crate) fn insert(&mut self, finding: Finding, version: u64) -> Result<(), CommandError> {
+        self.insert_if(self.has_capacity_for(&finding), finding, version)
+    }
+
+    /// As [`Self::insert`], also over the quota.
+    pub(crate) fn insert_without_quota(&mut self, finding: Finding, version: u64) -> Result<(), CommandError> {
+        self.insert_if(true, finding, version)
+    }
+
+    fn insert_if(&mut self, has_capacity: bool, finding: Finding, version: u64) -> Result<(), CommandError> {
         validate_length("finding evidence", finding.evidence.len(), Finding::MAX_EVIDENCE_BYTES)?;
         validate_length("finding detail", finding.detail.len(), MAX_NOTE_BYTES)?;
         validate_length("finding submitter", finding.submitted_by.len(), MAX_NOTE_BYTES)?;
-        if self.contains(&finding) || !self.has_capacity_for(&finding) {
+        if self.contains(&finding) || !has_capacity {
             return Ok(());
         }
         let (id, index) = (finding.get_id(), self.records.len());

@@ -7,9 +7,9 @@ use cbb_format::{Finding, NodeId, RobotId, SiteId};
 
 use crate::names::format_recorder_name;
 use crate::{
-    AccessCommand, AccessToken, Command, ControlState, FindingRecord, Hold, HoldCommand, HoldSelection, ImportedRobot,
-    LogKey, LogSettingsChange, NewSite, Node, NodeStatus, NodeUpdate, REPLICA_COUNT, ReplicaSet, Restoration,
-    RetentionCommand, Robot, Shard, ShardRecovery, Site, SiteInterval, SiteUpdate, TransparencyCommand,
+    AccessCommand, AccessToken, Command, ControlState, FindingRecord, Hold, HoldCommand, HoldSelection, ImportCommand,
+    ImportedRobot, LogKey, LogSettingsChange, NewSite, Node, NodeStatus, NodeUpdate, REPLICA_COUNT, ReplicaSet,
+    Restoration, RetentionCommand, Robot, Shard, ShardRecovery, Site, SiteInterval, SiteUpdate, TransparencyCommand,
 };
 
 /// How often [`ControlState::list_recovery_commands`] is applied: robots need their sites, and findings their robots.
@@ -65,7 +65,8 @@ impl ControlState {
                 let finding = &Finding { robot, other_robot, ..finding.clone() };
                 let id = &finding.get_id();
                 let is_known = self.findings.contains(finding);
-                commands.extend((!is_known).then(|| Command::ReportFinding(Box::new(finding.clone()))));
+                commands
+                    .extend((!is_known).then(|| Command::Import(ImportCommand::AddFinding(Box::new(finding.clone())))));
                 let known_notes = self.findings.get(id).map_or(&[][..], |record| &record.annotations);
                 let notes = annotations.iter().filter(|note| !known_notes.contains(note)).cloned();
                 commands.extend(notes.map(|annotation| Command::AnnotateFinding { finding: *id, annotation }));
@@ -139,7 +140,7 @@ impl ControlState {
     }
 
     /// Returns the first restoration that `superseded` lacks.
-    pub(crate) fn find_own_restoration(&self, superseded: &Self) -> Option<&Restoration> {
+    pub fn find_own_restoration(&self, superseded: &Self) -> Option<&Restoration> {
         self.restorations.iter().find(|own| superseded.restorations.iter().all(|other| other.id != own.id))
     }
 

@@ -1,12 +1,15 @@
 //! Imports the data directory of a node.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use bytes::Bytes;
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::operations::PendingImportName;
-use cbb_server::import::{ImportError, ImportRequest, create_abandon_command, handle_request};
+use cbb_server::import::{
+    AssembledBatch, FragmentAssembler, FragmentReply, ImportError, ImportRequest, create_abandon_command, handle_batch,
+};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -14,7 +17,10 @@ use utoipa_axum::routes;
 use crate::{AppState, HttpError, Json, Principal, Query};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(run_import_step)).routes(routes!(abandon_import))
+    OpenApiRouter::new()
+        .routes(routes!(run_import_step))
+        .layer(Extension(FragmentAssembler::default()))
+        .routes(routes!(abandon_import))
 }
 
 fn convert_error(error: ImportError) -> HttpError {
@@ -28,6 +34,7 @@ fn convert_error(error: ImportError) -> HttpError {
 #[utoipa::path(post, path = "/v1/nodes/import", tag = "operation", params(PendingImportName), request_body(content_type = "application/octet-stream"), responses((status = 200, content_type = "application/octet-stream")))]
 async fn run_import_step(
     State(state): State<AppState>,
+    Extension(assembler): Extension<FragmentAssembler>,
     principal: Principal,
     Query(PendingImportName { name }): Query<PendingImportName>,
     body: Result<Bytes, BytesRejection>,
@@ -37,19 +44,22 @@ async fn run_import_step(
         413 => HttpError::new(ErrorCode::TooLarge, "the request exceeds `http.limits.request_bytes` of node.toml"),
         _ => HttpError::unavailable(rejection.body_text()),
     })?;
-    let request = ImportRequest::decode(&body).map_err(convert_error)?;
-    // The other steps change something only between these two.
-    let act = match &request {
-        ImportRequest::Begin { chains, .. } => {
-            Some(("node.import", json!({"name": name, "chain_count": chains.len()})))
-        }
-        ImportRequest::Finish { .. } => Some(("node.finish_import", json!({"name": name}))),
-        _ => None,
+    let requests = match assembler.add_fragment(&state.node, &body).await.map_err(convert_error)? {
+        AssembledBatch::Incomplete { index } => return Ok(FragmentReply::Incomplete { index }.encode()),
+        AssembledBatch::Complete(requests) => requests,
     };
-    if let Some((action, details)) = act {
+    for request in &requests {
+        // The other steps change something only between these two.
+        let (action, details) = match request {
+            ImportRequest::Begin { chains, .. } => ("node.import", json!({"name": name, "chain_count": chains.len()})),
+            ImportRequest::Finish { .. } => ("node.finish_import", json!({"name": name})),
+            _ => continue,
+        };
         state.record_audit(&principal, action, None, &details).await?;
     }
-    Ok(handle_request(&state.node, &name, request).await.map_err(convert_error)?.encode())
+    let responses = handle_batch(&state.node, &name, requests).await.map_err(convert_error)?;
+    let max_body_bytes = state.node.config.http.limits.request_bytes.get();
+    Ok(FragmentReply::Complete { responses, max_body_bytes }.encode())
 }
 
 /// Ends a pending import without its disks, and records a `recorder_loss` finding.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_expiry::ExpiryChange;
-use cbb_format::{ChainId, NodeId, ShardId};
+use cbb_format::{ChainId, Finding, NodeId, ShardId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,8 @@ pub enum ImportCommand {
     DeferExpiries { known_holds: HoldTimes, changes: Vec<ExpiryChange> },
     /// Removes `changes` from those that were deferred with `known_holds`.
     ResolveExpiries { known_holds: HoldTimes, changes: Vec<ExpiryChange> },
+    /// Records a finding of another history. The quota of that history has admitted it, so no quota applies here.
+    AddFinding(Box<Finding>),
 }
 
 /// The table of pending imports, by name.

@@ -86,6 +86,7 @@ impl ControlState {
                 });
             }
             ImportCommand::AddLog { fork_era, log } => self.imports.logs.insert(fork_era, *log),
+            ImportCommand::AddFinding(finding) => self.findings.insert_without_quota(*finding, self.version)?,
             ImportCommand::AddLogChains(chains) => self.add_log_chains(chains),
             ImportCommand::DeferExpiries { known_holds, changes } => {
                 self.imports.deferred_expiries.insert(known_holds, changes);

@@ -42,6 +42,23 @@ fn recovers_later_notes_on_a_finding_of_the_backup() {
 }
 
 #[test]
+fn recovers_a_finding_and_its_note_beyond_the_quota() {
+    let mut old = create_state(3, 3);
+    let mut state = restore_backup(&old);
+    let create_finding =
+        |discriminator| Finding { discriminator, ..Finding::new(FindingKind::StorageDamage, NodeId(1), 0, "".into()) };
+    for discriminator in 1..=MAX_FINDINGS_PER_ROBOT_AND_KIND {
+        state.apply(Command::ReportFinding(Box::new(create_finding(discriminator)))).unwrap();
+    }
+    let (finding, annotation) =
+        (create_finding(0).get_id(), Annotation { author: "a".into(), time: 0, text: "b".into() });
+    old.apply(Command::ReportFinding(Box::new(create_finding(0)))).unwrap();
+    old.apply(Command::AnnotateFinding { finding, annotation: annotation.clone() }).unwrap();
+    recover_changes(&mut state, &old);
+    assert_eq!(state.findings.get(&finding).unwrap().annotations, [annotation]);
+}
+
+#[test]
 fn recovered_node_keys_verify_but_admit_no_member() {
     let mut old = create_state(3, 3);
     let (mut state, node, public_key) = (restore_backup(&old), NodeId(1), derive_key(1));

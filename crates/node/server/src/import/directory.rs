@@ -2,8 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use cbb_api::operations::IMPORT_PATH;
-use cbb_api::{Client, Request};
+use cbb_api::Client;
 use cbb_archive::{Backend, attach_read_only_tier};
 use cbb_consensus::{read_control_states, read_superseded_state};
 use cbb_control_state::ControlState;
@@ -11,24 +10,10 @@ use cbb_platform::{Platform, WorkClass};
 use cbb_storage::{DamageKind, Store, StoreConfig, StreamStatus};
 
 use super::disk_owner::{infer_disk_owner, read_disk_owner};
-use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse};
+use super::http_channel::HttpChannel;
+use super::protocol::{ImportChannel, ImportError, ImportRequest};
 use super::sender::{ImportReport, Sender, list_robot_streams};
 use crate::audit::{AUDIT_DIRECTORY_NAME, parse_chain_file_name};
-
-struct HttpChannel<'a> {
-    client: &'a Client,
-    name: String,
-}
-
-impl ImportChannel for HttpChannel<'_> {
-    async fn send_request(&self, request: ImportRequest) -> Result<ImportResponse, ImportError> {
-        let request = Request::new(http::Method::POST, IMPORT_PATH)
-            .with_parameter("name", Some(&self.name))
-            .with_body("application/octet-stream", request.encode());
-        let body = self.client.fetch_bytes(&request).await?;
-        postcard::from_bytes(&body).map_err(|error| ImportError::Invalid(format!("malformed response: {error}")))
-    }
-}
 
 /// Returns the paths in `directory`, or none if it is missing.
 pub(super) async fn list_paths(platform: &Platform, directory: &Path) -> Result<Vec<PathBuf>, ImportError> {
@@ -107,7 +92,7 @@ pub async fn import_directory(
             .map_or(ImportError::NoNodeDirectory(directory.to_owned()), ImportError::Disk));
     }
 
-    let channel = HttpChannel { client, name: derive_import_name(&states, &streams) };
+    let channel = HttpChannel::open(client, derive_import_name(&states, &streams)).await?;
     let owner = match read_disk_owner(platform, directory).await {
         None => infer_disk_owner(platform, directory, &states).await,
         owner => owner,

@@ -14,7 +14,7 @@ use cbb_storage::StreamStatus;
 use super::directory::list_paths;
 use super::disk_owner::read_disk_owner;
 use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse};
-use super::receiver::handle_request;
+use super::receiver::handle_batch;
 use super::sender::{ImportReport, Sender, list_robot_streams};
 use crate::Node;
 
@@ -30,7 +30,7 @@ struct LocalChannel<'a> {
 
 impl ImportChannel for LocalChannel<'_> {
     async fn send_request(&self, request: ImportRequest) -> Result<ImportResponse, ImportError> {
-        handle_request(self.node, &self.name, request).await
+        Ok(handle_batch(self.node, &self.name, vec![request]).await?.remove(0))
     }
 }
 

@@ -4,13 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cbb_api::ApiError;
-use cbb_control_state::{ControlState, DiskOwner, RevocationHead};
+use cbb_control_state::{ControlState, DiskOwner, EraMark, MergedHistory, RevocationHead};
 use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange, ShardId};
 use cbb_replica::{ForeignStream, ReplicaRanges};
 use serde::{Deserialize, Serialize};
-
-/// Precedes a request over HTTP. The encoding is that of the node protocol, and changes with its version.
-const HEADER: &[u8] = b"cbb import 4\n";
 
 /// Why an import has stopped. It can be repeated.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +48,8 @@ pub enum ImportRequest {
     AddLogChains(BTreeMap<ChainId, ShardId>),
     /// Verifies and saves one chain of the audit log.
     SaveAuditChain { chain: Hash, bytes: Bytes },
+    /// Closes the gaps that `history` explains, unless the cluster has lost the state `merged_at`, which has its changes.
+    CloseGaps { history: Box<MergedHistory>, merged_at: EraMark },
     /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk. The disk has states of
     /// the other histories with `fork_eras`.
     Finish { complete_disk: Option<DiskOwner>, fork_eras: BTreeSet<u64> },
@@ -68,28 +67,22 @@ pub struct ImportResponse {
     pub(super) fork_era: Option<u64>,
     /// Whether the cluster needs the records of the merged state's transparency log.
     pub(super) needs_log: bool,
+    pub(super) pending_closure: Option<PendingClosure>,
 }
 
-impl ImportRequest {
-    pub(super) fn encode(&self) -> Bytes {
-        postcard::to_extend(self, HEADER.to_vec()).expect("serialization to a Vec cannot fail").into()
-    }
-
-    /// Decodes the body of an HTTP request.
-    pub fn decode(bytes: &[u8]) -> Result<Self, ImportError> {
-        let request = bytes.strip_prefix(HEADER).and_then(|body| postcard::from_bytes(body).ok());
-        request.ok_or_else(|| ImportError::Invalid("the body is not from `cbb node import` of this release".to_owned()))
-    }
-}
-
-impl ImportResponse {
-    /// Returns the body of an HTTP response.
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("serialization to a Vec cannot fail")
-    }
+/// The arguments of the [`ImportRequest::CloseGaps`] that follows the records of a merged state.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PendingClosure {
+    pub history: Box<MergedHistory>,
+    pub merged_at: EraMark,
+    /// Whether a pending import awaits other disks for the records that this disk omits.
+    pub tolerates_omissions: bool,
 }
 
 /// The way from the reader of a disk to a member.
 pub(super) trait ImportChannel: Sync {
+    /// How many robots a sender transfers at a time. Each has one request in flight.
+    const MAX_CONCURRENT_ROBOTS: usize = 8;
+
     fn send_request(&self, request: ImportRequest) -> impl Future<Output = Result<ImportResponse, ImportError>> + Send;
 }

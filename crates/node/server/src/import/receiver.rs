@@ -1,25 +1,41 @@
 //! A member's side of an import.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cbb_consensus::{Control, ControlError};
-use cbb_control_state::{Annotation, Command, ControlState, DiskOwner, ImportCommand, RECOVERY_PASS_COUNT};
+use cbb_control_state::{
+    Annotation, Command, ControlState, DiskOwner, ImportCommand, LineageCommand, RECOVERY_PASS_COUNT,
+};
 use cbb_format::{
     Finding, FindingKind, FleetId, NodeId, RobotId, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
 };
+use cbb_platform::WorkClass;
 use cbb_replica::{ForeignStream, Trust};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::protocol::{ImportError, ImportRequest, ImportResponse};
+use super::protocol::{ImportError, ImportRequest, ImportResponse, PendingClosure};
 use super::sender::find_quorum_sequences;
 use crate::Node;
 
 /// Keeps one node's proposals far below the limit of its queue.
 const COMMANDS_PER_BATCH: usize = 1024;
+/// How many requests of a batch, or comparisons of findings, run at a time.
+const MAX_CONCURRENT_STEPS: usize = 16;
 const OBSOLETE_LOSS_NOTE: &str = "an import has returned what this finding names";
 
-/// Runs one step of the import `name`, which an administrator or a member sends.
-pub async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> Result<ImportResponse, ImportError> {
+/// Runs independent steps of the import `name`, which an administrator or a member sends.
+pub async fn handle_batch(
+    node: &Node,
+    name: &str,
+    requests: Vec<ImportRequest>,
+) -> Result<Vec<ImportResponse>, ImportError> {
     node.control.confirm_version_across_election().await?;
+    let steps = Vec::from_iter(requests.into_iter().map(|request| handle_request(node, name, request)));
+    stream::iter(steps).buffered(MAX_CONCURRENT_STEPS).try_collect().await
+}
+
+async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> Result<ImportResponse, ImportError> {
     let (state, mut response) = (node.control.get_state(), ImportResponse::default());
     match request {
         ImportRequest::Begin { fleet, mut robots, chains } => {
@@ -28,19 +44,45 @@ pub async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> 
             let command = ImportCommand::Begin { name: name.to_owned(), robots, time: node.get_wall_time() };
             node.control.propose(Command::Import(command)).await?;
         }
-        ImportRequest::Merge { .. } | ImportRequest::Save(_) | ImportRequest::SaveAuditChain { .. }
+        ImportRequest::Merge { .. }
+        | ImportRequest::Save(_)
+        | ImportRequest::CloseGaps { .. }
+        | ImportRequest::SaveAuditChain { .. }
             if state.imports.get(name).is_none() =>
         {
             return Err(ImportError::Invalid(format!("import {name} has ended meanwhile; repeat it")));
         }
         ImportRequest::Merge { state: imported, owner } => {
             check_fleet(&state, imported.fleet.id)?;
+            let imported = Arc::from(imported);
             response.refused_changes = merge_state(node, &imported, owner).await?;
+            if response.refused_changes.is_empty()
+                && let Command::Lineage(LineageCommand::MergeHistory(history)) =
+                    imported.create_merge_history_command(owner)
+            {
+                response.pending_closure = Some(PendingClosure {
+                    history,
+                    merged_at: node.control.get_state().get_head(),
+                    tolerates_omissions: state.find_own_restoration(&imported).is_none(),
+                });
+            }
+            // A restoration waits for the state of each disk, and its replicas then copy the records from that disk.
+            if let Some(closure) = response.pending_closure.take_if(|_| state.is_being_restored()) {
+                node.control.propose(Command::Lineage(LineageCommand::MergeHistory(closure.history))).await?;
+            }
             response.fork_era = state.find_fork_era(&imported);
             if let Some(command) = node.control.get_state().create_log_command(&imported) {
                 node.control.propose(command).await?;
                 response.needs_log = true;
             }
+        }
+        ImportRequest::CloseGaps { history, merged_at } => {
+            if !state.contains_mark(&merged_at) {
+                return Err(ImportError::Invalid(format!(
+                    "the cluster was rolled back during import {name}; repeat it"
+                )));
+            }
+            node.control.propose(Command::Lineage(LineageCommand::MergeHistory(history))).await?;
         }
         ImportRequest::AddLogChains(chains) => {
             node.control.propose(Command::Import(ImportCommand::AddLogChains(chains))).await?;
@@ -69,6 +111,7 @@ pub(super) async fn handle_transfer(
     match request {
         ImportRequest::Begin { .. }
         | ImportRequest::Merge { .. }
+        | ImportRequest::CloseGaps { .. }
         | ImportRequest::AddRevocationHeads(_)
         | ImportRequest::AddLogChains(_)
         | ImportRequest::SaveAuditChain { .. } => {
@@ -94,7 +137,7 @@ pub(super) async fn handle_transfer(
             response.refused_ranges = result.map_err(|error| ImportError::Unavailable(error.to_string()))?;
         }
         ImportRequest::Finish { complete_disk, fork_eras } => {
-            propose_commands(&node.control, list_loss_annotations(node).await).await?;
+            annotate_obsolete_losses(node).await?;
             let state = node.control.get_state();
             let is_awaited = |owner: NodeId| state.imports.iter().any(|(_, import)| import.awaits_node(owner));
             let mut commands =
@@ -134,20 +177,22 @@ fn check_fleet(state: &ControlState, fleet: FleetId) -> Result<(), ImportError> 
 }
 
 /// Commits what only `imported` has, and returns the causes of the changes that were refused.
-async fn merge_state(node: &Node, imported: &ControlState, owner: Option<NodeId>) -> Result<Vec<String>, ControlError> {
+async fn merge_state(
+    node: &Node,
+    imported: &Arc<ControlState>,
+    owner: Option<NodeId>,
+) -> Result<Vec<String>, ControlError> {
     let (control, mut refusals) = (&node.control, Vec::new());
     for _ in 0..RECOVERY_PASS_COUNT {
-        refusals = propose_commands(control, control.get_state().list_import_commands(imported)).await?;
+        let (state, imported) = (control.get_state(), imported.clone());
+        let commands = node.platform.run_blocking(WorkClass::Repair, move || state.list_import_commands(&imported));
+        refusals = propose_commands(control, commands.await).await?;
     }
     let state = control.get_state();
     if let Some(owner) = owner.filter(|_| state.is_being_restored()) {
         refusals.extend(propose_commands(control, state.list_replica_commands(imported, owner)).await?);
     }
     refusals.extend(propose_commands(control, state.list_history_imports(imported, node.get_wall_time())).await?);
-    // This can close a gap, so it follows everything that the gap protects.
-    if refusals.is_empty() {
-        refusals = propose_commands(control, vec![imported.create_merge_history_command(owner)]).await?;
-    }
     Ok(refusals)
 }
 
@@ -164,32 +209,37 @@ async fn propose_commands(control: &Control, commands: Vec<Command>) -> Result<V
     Ok(refusals)
 }
 
-/// Returns a note for each `recorder_loss` finding whose entries a quorum holds, or whose placeholder is withdrawn.
-async fn list_loss_annotations(node: &Node) -> Vec<Command> {
-    let (state, mut commands) = (node.control.get_state(), Vec::new());
+/// Whether a quorum holds the entries of the `recorder_loss` finding, or its placeholder is withdrawn.
+async fn is_loss_obsolete(node: &Node, finding: &Finding) -> bool {
+    let Some((chain, sequences)) = finding.chain.zip(finding.sequences) else {
+        let state = node.control.get_state();
+        let robot = finding.robot.and_then(|robot| state.robots.get(robot));
+        return robot.is_some_and(|registered| registered.is_withdrawn_placeholder());
+    };
+    let (class, ranges, archived) = (StreamClass::Sealed, Vec::new(), SequenceSet::default());
+    let replicas = node.replica.compare_stream(ForeignStream { chain, class, ranges, archived }).await;
+    let copies = replicas.iter().map(|replica| replica.ranges.iter().map(|range| range.sequences).collect());
+    find_quorum_sequences(&Vec::from_iter(copies)).covers(sequences)
+}
+
+/// Adds a note to each obsolete `recorder_loss` finding. It commits in batches, so a repeated call has less to do.
+async fn annotate_obsolete_losses(node: &Node) -> Result<(), ControlError> {
+    let state = node.control.get_state();
     let losses = state.findings.iter().filter(|record| {
         record.finding.kind == FindingKind::RecorderLoss
             && record.annotations.iter().all(|annotation| annotation.text != OBSOLETE_LOSS_NOTE)
     });
-    for record in Vec::from_iter(losses) {
-        let Finding { robot, chain, sequences, .. } = record.finding;
-        let is_obsolete = match chain.zip(sequences) {
-            Some((chain, sequences)) => {
-                let (class, ranges, archived) = (StreamClass::Sealed, Vec::new(), SequenceSet::default());
-                let replicas = node.replica.compare_stream(ForeignStream { chain, class, ranges, archived }).await;
-                let copies =
-                    replicas.iter().map(|replica| replica.ranges.iter().map(|range| range.sequences).collect());
-                find_quorum_sequences(&Vec::from_iter(copies)).covers(sequences)
-            }
-            None => robot
-                .and_then(|robot| state.robots.get(robot))
-                .is_some_and(|registered| registered.is_withdrawn_placeholder()),
-        };
+    for records in Vec::from_iter(losses).chunks(COMMANDS_PER_BATCH) {
+        let checks = Vec::from_iter(records.iter().map(|record| is_loss_obsolete(node, &record.finding)));
+        let results: Vec<_> = stream::iter(checks).buffered(MAX_CONCURRENT_STEPS).collect().await;
         let annotation =
             Annotation { author: "cbb".to_owned(), time: node.get_wall_time(), text: OBSOLETE_LOSS_NOTE.to_owned() };
-        commands.extend(is_obsolete.then_some(Command::AnnotateFinding { finding: record.id, annotation }));
+        let obsolete = records.iter().zip(results).filter(|(_, is_obsolete)| *is_obsolete);
+        let commands =
+            obsolete.map(|(record, _)| Command::AnnotateFinding { finding: record.id, annotation: annotation.clone() });
+        propose_commands(&node.control, commands.collect()).await?;
     }
-    commands
+    Ok(())
 }
 
 fn list_node_names(state: &ControlState, nodes: &BTreeSet<NodeId>) -> String {

@@ -9,10 +9,9 @@ use cbb_replica::{ForeignStream, ReplicaRanges, find_common_sequences};
 use cbb_storage::{Store, StoreError, StreamStatus};
 use futures::{StreamExt, stream};
 
-use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse};
+use super::protocol::{ImportChannel, ImportError, ImportRequest, ImportResponse, PendingClosure};
 
 const PAGE_BYTES: usize = 1 << 20;
-const MAX_CONCURRENT_ROBOTS: usize = 8;
 
 /// What an import has done.
 #[derive(Debug, Default)]
@@ -57,6 +56,7 @@ pub(super) struct Sender<'a, C> {
     channel: &'a C,
     store: &'a Store,
     fork_eras: BTreeSet<u64>,
+    pending_closures: Vec<PendingClosure>,
     /// The streams of the transparency logs that the cluster needs, each with the shard in which it was written.
     log_streams: BTreeMap<ChainId, (ShardId, StreamStatus)>,
     pub report: ImportReport,
@@ -68,6 +68,7 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             channel,
             store,
             fork_eras: BTreeSet::new(),
+            pending_closures: Vec::new(),
             log_streams: BTreeMap::new(),
             report: ImportReport::default(),
         }
@@ -93,6 +94,7 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             let response = self.channel.send_request(request).await?;
             self.report.omissions.extend(response.refused_changes);
             self.fork_eras.extend(response.fork_era);
+            self.pending_closures.extend(response.pending_closure);
             for shard in state.shards.iter().filter(|_| response.needs_log) {
                 let streams = self.store.list_streams(shard.recorder_robot).into_iter();
                 // A reused robot id can name a robot's stream in another state of the disk.
@@ -120,7 +122,7 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             }
             Ok::<_, ImportError>(sender.report)
         });
-        let mut reports = stream::iter(Vec::from_iter(transfers)).buffer_unordered(MAX_CONCURRENT_ROBOTS);
+        let mut reports = stream::iter(Vec::from_iter(transfers)).buffer_unordered(C::MAX_CONCURRENT_ROBOTS);
         while let Some(report) = reports.next().await.transpose()? {
             self.report.saved_entries += report.saved_entries;
             self.report.known_entries += report.known_entries;
@@ -147,8 +149,13 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         Ok(())
     }
 
-    /// Ends the import of the disk of `owner`.
+    /// Closes the gaps that the disk of `owner` explains, and ends its import.
     pub async fn finish(self, owner: Option<DiskOwner>) -> Result<ImportReport, ImportError> {
+        for PendingClosure { history, merged_at, tolerates_omissions } in self.pending_closures {
+            if tolerates_omissions || self.report.omissions.is_empty() {
+                self.channel.send_request(ImportRequest::CloseGaps { history, merged_at }).await?;
+            }
+        }
         let complete_disk = owner.filter(|_| self.report.omissions.is_empty());
         self.channel.send_request(ImportRequest::Finish { complete_disk, fork_eras: self.fork_eras }).await?;
         Ok(self.report)
@@ -183,13 +190,15 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
     }
 
     /// Sends the last entries of the stream `key` that this disk received before a revocation at `revoked_at`.
-    async fn send_revocation_heads(&self, key: &StreamKey, revoked_at: i64) -> Result<(), ImportError> {
+    async fn send_revocation_heads(&mut self, key: &StreamKey, revoked_at: i64) -> Result<(), ImportError> {
         match self.store.list_heads_received_by(key, 0, revoked_at.saturating_add(RECEIPT_MARGIN_NS)).await {
             Ok(heads) => {
                 let heads = heads.into_iter().map(|head| RevocationHead { head, revoked_at }).collect();
                 self.channel.send_request(ImportRequest::AddRevocationHeads(heads)).await?;
             }
-            Err(error) => tracing::warn!(%error, chain = %key.chain, "cannot read the receipts of a revoked robot"),
+            Err(error) => {
+                self.report.omissions.push(format!("chain={}: the receipts before a revocation: {error}", key.chain));
+            }
         }
         Ok(())
     }

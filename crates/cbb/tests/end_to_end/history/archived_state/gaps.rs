@@ -1,5 +1,7 @@
 //! What a cluster does about a position of its control state that it has lost.
 
+mod imports;
+
 use super::*;
 use crate::history::identity::{wait_for_problem, wait_until_healthy};
 use crate::robot_session::select_since;

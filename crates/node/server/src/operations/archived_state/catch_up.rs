@@ -17,7 +17,7 @@ use crate::operations::lineage::check_lineage;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long an enrolment waits for the other nodes to start after a restore.
+/// How long an enrolment waits for the import of this node's disk, and for the other nodes to start after a restore.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks whether a node has committed what only its disk had at a restore.
@@ -94,8 +94,12 @@ impl Node {
             return Ok(());
         }
         // A repeated enrolment must find the robot that any node's disk had.
+        let deadline = tokio::time::Instant::now() + RESTORATION_TIMEOUT;
         while !self.history.state_archiver.has_recovered_superseded_states.load(Ordering::Relaxed) {
             self.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
+            if tokio::time::Instant::now() >= deadline {
+                return Err(format!("node {} is still importing the earlier control state of its own disk", self.id));
+            }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         let mut states = self.control.subscribe();

@@ -1,0 +1,70 @@
+//! Imports of the disks of a history that a rollback has lost.
+
+use super::*;
+
+/// Replaces `http.limits` in the configuration of each node. It takes effect at the node's next start.
+fn set_http_limits(cluster: &TestCluster, limits: &str) {
+    for index in 0..3 {
+        let path = cluster.nodes.get_node_config_path(index);
+        let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["http"].as_table_mut().unwrap().insert("limits".into(), toml::Value::Table(limits.parse().unwrap()));
+        std::fs::write(&path, config.to_string()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn import_sends_a_state_beyond_the_request_size_and_waits_for_the_rate_limit() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    cluster.run("token create importer --role administrator --output importer.toml").await.assert_success();
+    save_data_directories(&cluster).await;
+    let properties = json!({"name": "dock-7", "comment": "x".repeat(200_000)});
+    let features = json!([{"type": "Feature", "geometry": null, "properties": properties}]);
+    let map = json!({"type": "FeatureCollection", "features": features});
+    std::fs::write(cluster.get_path("map.geojson"), map.to_string()).unwrap();
+    cluster.run("site create depot --map map.geojson").await.assert_success();
+    let start = record_brake_event(&cluster).await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    set_http_limits(&cluster, "request_bytes = 20000\nrequests_per_second = 5\nrequest_burst = 5");
+    // The status requests of `restart_nodes` would exceed the rate limit.
+    cluster.nodes.stop().await.unwrap();
+    futures::future::try_join_all((0..3).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    wait_until("a node answers", async || cluster.nodes.client().get_json::<Value>("/v1/sites").await.ok()).await;
+
+    for index in 0..3 {
+        let directory = cluster.nodes.get_node_data_directory(index).with_extension("old");
+        cluster.run(&format!("--config importer.toml node import {}", directory.display())).await.assert_success();
+    }
+    set_http_limits(&cluster, "");
+    restart_nodes(&cluster, |_| ()).await;
+    assert!(cluster.run("site list --format json").await.assert_success().stdout.contains("dock-7"));
+    assert_import_serves_event(&cluster, 0..0, start).await;
+}
+
+#[tokio::test]
+async fn import_that_is_killed_before_its_records_are_saved_leaves_the_gap_open() {
+    let cluster = start_with_old_directories().await;
+    let start = record_brake_event(&cluster).await;
+    let is_copied = async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
+    wait_until("every replica has the event", is_copied).await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    wait_for_gap_states(&cluster, &["open"]).await;
+    // Full disks accept the merge of the state, and refuse the records.
+    let faults_path = cluster.get_path("cluster/faults.json");
+    NodeFaults { available_bytes: Some(100 << 20), ..NodeFaults::default() }.write_file(&faults_path).unwrap();
+    for index in 0..3 {
+        crate::node_faults::wait_for_problem(&cluster, index, "disk is full").await;
+    }
+
+    let directory = cluster.nodes.get_node_data_directory(0).with_extension("old");
+    let mut import = cluster.build_command(["node", "import", directory.to_str().unwrap()]).spawn().unwrap();
+    let awaits_disks = async || cluster.run("status").await.stdout.contains("in another history").then_some(());
+    wait_until("the state is merged", awaits_disks).await;
+    assert!(cluster.run("robot list").await.assert_success().stdout.contains("door"));
+    import.kill().await.unwrap();
+    assert_eq!(list_gap_states(&cluster).await, ["open"]);
+
+    NodeFaults::default().write_file(&faults_path).unwrap();
+    assert_import_serves_event(&cluster, 0..3, start).await;
+    assert_eq!(list_gap_states(&cluster).await, ["closed"]);
+    assert!(!has_pending_import(&cluster).await);
+}
