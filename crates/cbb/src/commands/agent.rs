@@ -221,7 +221,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let input = unsafe { OwnedFd::from_raw_fd(0) };
     // The monitor dates the lines that arrive while the spool is opened.
     let input = monitor.add_inherited_stream(input)?;
-    let robot = open_robot()?;
+    let robot = open_robot()?.without_socket();
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
     let robot = robot.start(saved_ranges.clone());
     let is_saved = serve_stdio(&robot, &saved_ranges, input, tokio::io::stdout(), stop, upload.drain_timeout).await;

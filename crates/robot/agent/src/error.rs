@@ -35,7 +35,10 @@ pub enum AgentError {
     },
     /// No agent listens, and none is known to expect this client, so a buffered event could be lost unnoticed.
     /// The event is counted.
-    #[error("no agent listens, and the recorder's registration has expired or was never answered")]
+    #[error(
+        "no agent is reachable, and the recorder's registration has expired or was never answered; \
+         a container must mount the socket's directory, and that directory must outlast the agent"
+    )]
     NotRegistered,
     /// The description of a source is invalid.
     #[error(transparent)]

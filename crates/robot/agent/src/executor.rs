@@ -128,6 +128,10 @@ impl RequestExecutor {
         self.sync_retraction().await;
     }
 
+    pub(crate) fn is_registered(&self) -> bool {
+        self.sources.is_registered()
+    }
+
     /// Returns the monotonic time from which the client can have events in its own buffer.
     fn get_buffer_time(&self) -> Option<i64> {
         let commands = self.waiting_commands.filter(|&(count, _)| count >= CONGESTED_COMMAND_COUNT);

@@ -21,6 +21,7 @@ mod recorder;
 #[cfg(feature = "mcap")]
 pub mod replay;
 mod request;
+mod run_marker;
 mod session;
 mod socket;
 mod socket_age;

@@ -72,7 +72,7 @@ impl Recorder {
             .enable_all()
             .build()?;
         let _guard = runtime.enter();
-        let robot = robot.with_writer_thread().start(Arc::new(()));
+        let robot = robot.without_socket().with_writer_thread().start(Arc::new(()));
         let description =
             describe_source(&source.map_or_else(read_own_program, String::from), "embedded", SourceTimeBasis::Call);
         let registration = Registration { description, role: SourceRole::Producer, session: None };

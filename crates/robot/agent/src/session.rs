@@ -66,6 +66,10 @@ impl InputSession {
         self.stream.wait_until_readable(timeout)
     }
 
+    pub(crate) fn is_registered(&self) -> bool {
+        self.executor.is_registered()
+    }
+
     /// Notes that no response waits for the client.
     pub(crate) fn handle_read_responses(&mut self) {
         if self.executor.has_stream_backlog() && !self.has_unread_responses && self.stream.find_loss_start().is_none() {

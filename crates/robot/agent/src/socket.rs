@@ -21,6 +21,7 @@ use crate::AgentError;
 use crate::executor::RequestExecutor;
 use crate::messages::{Response, append_line};
 use crate::peer::{Peer, RetainedWriters};
+use crate::run_marker::RunMarker;
 use crate::session::{InputSession, POLL_INTERVAL, STOP_TIMEOUT};
 use crate::stream::{InputStream, StreamMonitor, poll_readable};
 
@@ -53,6 +54,10 @@ impl SocketServer {
     pub async fn serve<T>(mut self, robot: &Robot, stop: impl Future<Output = T>) -> T {
         let (mut connections, writers, monitor) = (JoinSet::new(), RetainedWriters::default(), self.monitor.clone());
         let (stop_connections, is_stopped) = watch::channel(());
+        let run_marker = RunMarker::replace(&robot.get_run_marker_path())
+            .inspect_err(|error| tracing::warn!(%error, "cannot create the run marker"))
+            .ok()
+            .map(Arc::new);
         let add_connection = |stream: UnixStream, empty_time, connections: &mut JoinSet<_>| -> io::Result<()> {
             if connections.len() >= MAX_CONNECTION_COUNT {
                 return Err(refuse_connection(stream));
@@ -65,7 +70,13 @@ impl SocketServer {
                 .ok()
                 .map(|credentials| Peer::new(credentials.pid().unwrap_or(0), credentials.uid(), writers.clone()));
             let session = InputSession::new(input.clone(), RequestExecutor::with_peer(robot.clone(), peer));
-            connections.spawn(serve_connection(stream.into_std()?, input, session, is_stopped.clone()));
+            connections.spawn(serve_connection(
+                stream.into_std()?,
+                input,
+                session,
+                run_marker.clone(),
+                is_stopped.clone(),
+            ));
             Ok(())
         };
         let (mut stop, mut stop_output) = (std::pin::pin!(stop), None);
@@ -150,6 +161,7 @@ async fn serve_connection(
     stream: UnixStream,
     input: Arc<InputStream>,
     session: InputSession,
+    run_marker: Option<Arc<RunMarker>>,
     mut is_stopped: watch::Receiver<()>,
 ) -> io::Result<()> {
     stream.set_nonblocking(false)?;
@@ -162,7 +174,7 @@ async fn serve_connection(
             // An abort interrupts only a request that waits for the disk.
             tokio::select! {
                 biased;
-                result = serve_requests(&thread_stream, &thread_input, session) => result,
+                result = serve_requests(&thread_stream, &thread_input, session, run_marker) => result,
                 _ = aborted => Ok(()),
             }
         })
@@ -227,12 +239,21 @@ fn write_responses(mut stream: &UnixStream, mut lines: &[u8], session: &mut Inpu
 }
 
 /// Blocks its thread on `stream`, whose reading end is `input`.
-async fn serve_requests(stream: &UnixStream, input: &InputStream, mut session: InputSession) -> io::Result<()> {
+async fn serve_requests(
+    stream: &UnixStream,
+    input: &InputStream,
+    mut session: InputSession,
+    mut run_marker: Option<Arc<RunMarker>>,
+) -> io::Result<()> {
     let mut lines = Vec::new();
     let mut is_in_burst = false;
     loop {
         is_in_burst = wait_for_request(stream, input, &mut session, is_in_burst)? < BURST_INTERVAL;
         let is_open = session.handle_input(&mut lines).await;
+        let run_marker = run_marker.take_if(|_| session.is_registered() && !lines.is_empty());
+        // After a failure, the responses are written without the marker.
+        let written_bytes = run_marker.and_then(|marker| marker.write_bytes(stream, &lines).ok()).unwrap_or(0);
+        lines.drain(..written_bytes);
         // The requests of a client that has exited are still recorded.
         session.has_unread_responses =
             session.has_unread_responses || is_open.is_err() || write_responses(stream, &lines, &mut session).is_err();

@@ -17,6 +17,7 @@ pub(crate) const CONFIG_FILE_NAME: &str = "robot.toml";
 const IDENTITY_FILE_NAME: &str = "identity.key";
 const PLACEMENT_FILE_NAME: &str = "placement.toml";
 const LOCK_FILE_NAME: &str = "lock";
+const RUN_MARKER_FILE_NAME: &str = "run.marker";
 
 #[derive(Serialize, Deserialize)]
 struct PlacementFile {
@@ -98,6 +99,14 @@ impl RobotDirectory {
     /// Removes a key that has been rotated out, so that it cannot sign again.
     pub(crate) fn remove_signing_key(&self, key_id: KeyId) -> Result<(), ClientError> {
         self.remove_file(&get_signing_key_file_name(key_id))
+    }
+
+    pub(crate) fn get_run_marker_path(&self) -> PathBuf {
+        self.path.join(RUN_MARKER_FILE_NAME)
+    }
+
+    pub(crate) fn remove_run_marker(&self) -> Result<(), ClientError> {
+        self.remove_file(RUN_MARKER_FILE_NAME)
     }
 
     pub(crate) fn remove_file(&self, name: &str) -> Result<(), ClientError> {

@@ -250,6 +250,16 @@ impl OfflineRobot {
         Self { is_upload_paused, ..self }
     }
 
+    /// States that no client can connect to this run. The clients of the previous run then stop buffering events,
+    /// and this run declares their spans without waiting for them.
+    pub fn without_socket(mut self) -> Self {
+        match self.directory.remove_run_marker() {
+            Ok(()) => self.chain.update_sources(|sources, now| sources.fail_awaited_sources(now)),
+            Err(error) => tracing::warn!(%error, "cannot remove the run marker"),
+        }
+        self
+    }
+
     /// Names the queue in which the events of other processes wait.
     pub fn with_input_queue(mut self, input_queue: Arc<dyn InputQueue>) -> Self {
         self.chain.set_input_queue(input_queue);

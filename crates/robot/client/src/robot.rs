@@ -1,6 +1,7 @@
 //! The handle of a running robot.
 
 use std::num::NonZeroU64;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -288,6 +289,11 @@ impl Robot {
     pub fn get_free_spool_bytes(&self) -> u64 {
         let recording = self.shared.recording.lock();
         recording.chain.get_free_bytes(recording.spool_bytes)
+    }
+
+    /// Returns the path of the file whose removal shows the clients of a socket that a later run has started.
+    pub fn get_run_marker_path(&self) -> PathBuf {
+        self.shared.directory.get_run_marker_path()
     }
 
     /// Returns the chain that this boot extends.

@@ -294,6 +294,13 @@ impl SourceTable {
         }
     }
 
+    /// Stops waiting for the previous run's sessions.
+    pub fn fail_awaited_sources(&mut self, now: u64) {
+        for id in self.list_ids(|source| matches!(source.state, State::Awaited { .. })) {
+            self.fail_source(id, now);
+        }
+    }
+
     fn insert_source(&mut self, registration: Registration, state: State, watermark: u64, join_time: u64) -> SourceId {
         self.last_id += 1;
         let source = Source {

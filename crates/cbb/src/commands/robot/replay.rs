@@ -71,7 +71,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     progress.reset();
     let stop = listen_for_termination()?;
     let robot = arguments.robot_directory.map(|directory| arguments.upload.open_robot(&directory)).transpose()?;
-    let robot = robot.map(|robot| robot.start(Arc::new(())));
+    let robot = robot.map(|robot| robot.without_socket().start(Arc::new(())));
     let drain_timeout = arguments.upload.drain_timeout;
     let target = match &robot {
         Some(robot) => ReplayTarget::register(robot),

@@ -252,6 +252,8 @@ async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     assert_eq!(status.refused_event_count, 1);
     stop_socket_agent(agent).await;
     let lines = [
+        // The library cannot resume in this run, so its loss has cleared the zone.
+        r#"{"type": "scan", "zone": "dock"}"#,
         r#"{"type": "scan", "payload": "a"b"}"#,
         r#"{"type": "scan", "payload": "a"b", "zone": "gate"}"#,
         r#"{"type": "scan", "zone": "gate", "payload": "a"#,
@@ -260,7 +262,7 @@ async fn clears_the_zone_only_if_the_lost_part_of_an_event_can_name_one() {
     run_agent(&cluster, "cart", "", &lines.join("\n")).await;
     let answer = run_query(&cluster, &select_since(start)).await;
     let zones = Vec::from_iter(list_events(&answer).iter().map(|event| event["zone"].as_str().unwrap_or_default()));
-    assert_eq!(zones, ["dock", "dock", "dock", "", "gate", ""]);
+    assert_eq!(zones, ["dock", "dock", "dock", "dock", "", "gate", ""]);
 }
 
 async fn start_cluster_with_rarely_written_cart() -> TestCluster {

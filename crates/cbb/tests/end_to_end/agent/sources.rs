@@ -1,8 +1,9 @@
 //! What answers say about a robot's sources. `cbb-agent` tests their states on a virtual clock.
 
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use cbb_agent::Recorder;
+use cbb_agent::{AgentError, Recorder};
 use cbb_client::Event;
 use jiff::Timestamp;
 use rustix::time::{ClockId, clock_gettime};
@@ -10,7 +11,7 @@ use serde_json::json;
 
 use super::inputs::start_cluster_with_cart;
 use super::{TIMEOUT, list_reasons_at, start_socket_agent, stop_socket_agent};
-use crate::harness::{TestCluster, list_field};
+use crate::harness::{TestCluster, list_field, wait_until};
 use crate::robot_session::*;
 
 fn connect_source(cluster: &TestCluster, source: Option<&str>) -> Recorder {
@@ -82,4 +83,56 @@ async fn keeps_one_value_of_a_default_source_in_force_and_declares_concurrent_wr
     assert_eq!(list_field(&answer["events"], "type"), ["speed_limit"]);
     assert_eq!(decode_payload(&answer["events"][0]), b"0.5");
     stop_socket_agent(agent).await;
+}
+
+async fn start_agent_at(cluster: &TestCluster, socket: &str) -> tokio::process::Child {
+    let agent = cluster.build_command(["agent", "--robot-dir", "cart", "--socket", socket]).spawn().unwrap();
+    let command = format!("agent status --socket {socket}");
+    wait_until("the agent answers", async || (cluster.run(&command).await.status == 0).then_some(())).await;
+    agent
+}
+
+/// Connects a relay, because a producer also loses its lease if a loaded machine does not run it for 2.5 s.
+fn connect_registered_relay(path: &std::path::Path) -> Recorder {
+    let description = cbb_format::SourceDescription { name: "can".into(), timeout_ms: 2000, ..Default::default() };
+    let recorder = Recorder::connect_relay(path, description, Duration::ZERO).unwrap();
+    recorder.execute_command(cbb_agent::messages::Command::GetStatus {}, TIMEOUT).unwrap();
+    recorder
+}
+
+fn is_event_refused(recorder: &Recorder) -> bool {
+    matches!(recorder.record(&Event { event_type: "brake", ..Event::default() }), Err(AgentError::NotRegistered))
+}
+
+#[tokio::test]
+async fn library_refuses_events_once_a_run_has_started_that_it_cannot_reach() {
+    let cluster = start_cluster_with_cart().await;
+    for has_socket in [false, true] {
+        let agent = start_socket_agent(&cluster).await;
+        let recorder = connect_registered_relay(&cluster.get_path("agent.sock"));
+        stop_socket_agent(agent).await;
+        assert!(!is_event_refused(&recorder));
+        if has_socket {
+            stop_socket_agent(start_agent_at(&cluster, "other.sock").await).await;
+        } else {
+            let time = Timestamp::now();
+            run_agent(&cluster, "cart", "", "").await.assert_success();
+            assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());
+        }
+        assert!(is_event_refused(&recorder), "has_socket={has_socket}");
+    }
+}
+
+#[tokio::test]
+async fn library_refuses_events_if_its_socket_directory_is_removed() {
+    let cluster = start_cluster_with_cart().await;
+    std::fs::create_dir(cluster.get_path("run")).unwrap();
+    let agent = start_agent_at(&cluster, "run/agent.sock").await;
+    // Like a bind mount, the descriptor keeps referring to the removed directory.
+    let directory = std::fs::File::open(cluster.get_path("run")).unwrap();
+    let recorder = connect_registered_relay(format!("/proc/self/fd/{}/agent.sock", directory.as_raw_fd()).as_ref());
+    stop_socket_agent(agent).await;
+    assert!(!is_event_refused(&recorder));
+    std::fs::remove_dir(cluster.get_path("run")).unwrap();
+    assert!(is_event_refused(&recorder));
 }

@@ -45,7 +45,7 @@ pub type RetainedKey = (String, Option<String>);
 
 /// A stream to the agent. Each method returns [`io::ErrorKind::WouldBlock`] in place of blocking.
 pub trait Transport {
-    /// Opens a new stream.
+    /// Opens a new stream. [`io::ErrorKind::HostUnreachable`] means that the next run of the agent cannot be reached.
     fn connect(&mut self) -> io::Result<()>;
     /// Writes a prefix of the concatenated `parts`, and returns its length.
     fn write_parts(&mut self, parts: [&[u8]; 2]) -> io::Result<usize>;
@@ -459,7 +459,7 @@ impl<T: Transport> ClientConnection<T> {
         // An agent can have replaced the one whose stream has just ended.
         for _ in 0..2 {
             if !self.is_connected {
-                use io::ErrorKind::{ConnectionRefused, NotFound};
+                use io::ErrorKind::{ConnectionRefused, HostUnreachable, NotFound};
                 let (now, result) = (self.clock.get_monotonic_time(), self.transport.connect());
                 let can_agent_run =
                     result.as_ref().is_err_and(|error| !matches!(error.kind(), NotFound | ConnectionRefused));
@@ -467,7 +467,8 @@ impl<T: Transport> ClientConnection<T> {
                 // An agent that this client cannot reach gives up waiting for it.
                 self.has_lease &=
                     self.is_relay() || self.connect_error_time.is_none_or(|time| now < time + LEASE_DURATION_NS);
-                if result.is_err() {
+                if let Err(error) = result {
+                    self.has_lease &= error.kind() != HostUnreachable;
                     return;
                 }
                 self.start_stream();

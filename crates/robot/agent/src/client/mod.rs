@@ -3,7 +3,8 @@
 mod connection;
 mod request;
 
-use std::io::{self, IoSlice, Read};
+use std::io::{self, IoSlice};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -19,6 +20,7 @@ use serde::Serialize;
 
 use crate::AgentError;
 use crate::messages::{Command, Response};
+use crate::run_marker::RunMarker;
 use crate::socket::BURST_INTERVAL;
 use connection::RETRY_INTERVAL;
 pub use connection::{ClientConnection, RetainedKey, Transport};
@@ -31,11 +33,21 @@ const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
 struct SocketTransport {
     path: PathBuf,
     stream: Option<UnixStream>,
+    /// The marker of the run that accepted the last stream. Agents before 0.4.0 send none.
+    run_marker: Option<RunMarker>,
 }
 
 impl SocketTransport {
     fn get_stream(&self) -> io::Result<&UnixStream> {
         self.stream.as_ref().ok_or(io::ErrorKind::NotConnected.into())
+    }
+
+    /// Whether `path` leads into a removed file or directory, as a bind mount does once its source is created again.
+    fn is_path_stale(&self) -> bool {
+        let has_no_link =
+            || self.path.ancestors().find_map(|path| path.metadata().ok()).is_some_and(|file| file.nlink() == 0);
+        // One lookup can also find an ordinary file during its removal.
+        has_no_link() && has_no_link()
     }
 }
 
@@ -44,8 +56,13 @@ impl Transport for SocketTransport {
     fn connect(&mut self) -> io::Result<()> {
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-        net::connect(&socket, &SocketAddrUnix::new(&self.path)?)?;
-        self.stream = Some(socket.into());
+        // An agent listens before it removes the marker, so the marker is checked first.
+        let has_later_run = self.run_marker.as_ref().is_some_and(RunMarker::is_removed);
+        match net::connect(&socket, &SocketAddrUnix::new(&self.path)?) {
+            Err(_) if has_later_run || self.is_path_stale() => return Err(io::ErrorKind::HostUnreachable.into()),
+            result => result?,
+        }
+        (self.stream, self.run_marker) = (Some(socket.into()), None);
         Ok(())
     }
 
@@ -56,7 +73,9 @@ impl Transport for SocketTransport {
     }
 
     fn read_bytes(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.get_stream()?.read(buffer)
+        let (length, run_marker) = RunMarker::read_bytes(self.get_stream()?, buffer)?;
+        self.run_marker = run_marker.or(self.run_marker.take());
+        Ok(length)
     }
 
     fn close(&mut self) {
@@ -87,7 +106,7 @@ impl AgentClient {
         registration: Option<Registration>,
         response_timeout: Duration,
     ) -> Result<Self, AgentError> {
-        let transport = SocketTransport { path: path.into(), stream: None };
+        let transport = SocketTransport { path: path.into(), stream: None, run_marker: None };
         let mut connection = ClientConnection::connect(transport, Arc::new(SystemClock), registration)
             .map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
         let deadline = Instant::now() + REGISTRATION_TIMEOUT;

@@ -53,7 +53,7 @@ impl BridgeSource {
     ) -> Result<(Self, Robot), AgentError> {
         let poll_time = Arc::<PollTime>::default();
         let robot = OfflineRobot::open_for_remote_source(Platform::system(), robot_directory)?;
-        let robot = robot.with_input_queue(poll_time.clone()).with_writer_thread().start(Arc::new(()));
+        let robot = robot.without_socket().with_input_queue(poll_time.clone()).with_writer_thread().start(Arc::new(()));
         let defaults = describe_source(SOURCE_NAME, SOURCE_NAME, SourceTimeBasis::Receipt);
         let description = SourceDescription {
             // The mapper applies the shorter timeout of each vehicle.
