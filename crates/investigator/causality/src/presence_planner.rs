@@ -36,7 +36,7 @@ pub struct PoseNeighbours<'a> {
     pub previous: Option<&'a Summary>,
     /// The first summary with a pose after the run.
     pub next: Option<&'a Summary>,
-    /// Whether every entry from `previous` to the run can be read, and none is an overflow or a recovery.
+    /// Whether every entry from `previous` to the run can be read, and none is an overflow or a recovery or has another zone.
     pub is_previous_linked: bool,
     /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
     pub can_be_bridge: bool,

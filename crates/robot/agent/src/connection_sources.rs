@@ -13,6 +13,9 @@ const DEFAULT_MAX_AGE_NS: u64 = MAX_EVENT_DELAY.as_nanos() as u64;
 /// The shortest interval at which requests advance the inputs that have a timeout.
 const INPUT_ADVANCE_INTERVAL_NS: u64 = 20_000_000;
 
+/// Starts the session of a library that sends `announce_exit` when it is closed.
+pub(crate) const ANNOUNCING_SESSION_PREFIX: &str = "v2-";
+
 /// Returns the description of a source with the default limits. `name` is cut to its limit.
 pub(crate) fn describe_source(name: &str, kind: &str, time_basis: SourceTimeBasis) -> SourceDescription {
     let name = if name.is_empty() { kind } else { name };
@@ -66,6 +69,12 @@ impl ConnectionSources {
 
     pub fn is_registered(&self) -> bool {
         self.registration.is_some()
+    }
+
+    /// Whether the client can be an earlier library, whose `close` sends only a `flush`.
+    pub fn can_exit_with_flush(&self) -> bool {
+        let session = self.registration.as_ref().and_then(|registration| registration.session.as_ref());
+        !session.is_some_and(|session| session.starts_with(ANNOUNCING_SESSION_PREFIX))
     }
 
     /// Whether only the end of the stream would show that the relay of an input has died.
@@ -163,14 +172,19 @@ impl ConnectionSources {
         self.own.take().into_iter().for_each(Source::close);
     }
 
-    /// Ends the sources of a connection that its client has closed. A relay that has not closed itself has failed,
-    /// and so has a registered producer that `has_backlog`.
-    pub fn handle_end_of_stream(&mut self, has_backlog: bool) {
-        let is_failure = |registration: &Registration| has_backlog || registration.role != SourceRole::Producer;
-        if !self.registration.as_ref().is_some_and(is_failure) {
-            self.close_source();
-        }
-        (self.own, self.inputs) = (None, BTreeMap::new());
+    /// Ends the sources of a connection that its client has closed. A registered source that `has_backlog` has failed,
+    /// and so has a relay unless the end `is_announced`.
+    pub fn handle_end_of_stream(&mut self, has_backlog: bool, is_announced: bool) {
+        let role = self.registration.take().map(|registration| registration.role);
+        let end_source: fn(Source) = match (role, is_announced) {
+            (Some(_), _) if has_backlog => drop,
+            (None | Some(SourceRole::Producer), true) => Source::close,
+            (None | Some(SourceRole::Producer), false) => Source::disconnect,
+            (Some(_), true) => Source::exit,
+            (Some(_), false) => drop,
+        };
+        self.own.take().into_iter().for_each(end_source);
+        self.inputs.clear();
     }
 
     /// Leaves the sources to the next run. The agent has executed all that the client wrote before `executed_time`.

@@ -19,6 +19,8 @@ const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const CONGESTED_COMMAND_COUNT: usize = 32;
 /// An unregistered client that has read all responses, and then writes nothing for this long, has an empty buffer.
 const BACKLOG_TIMEOUT_NS: u64 = 250_000_000;
+/// An earlier library that is closed ends its connection within this time after its `flush`.
+const EXIT_FLUSH_TIMEOUT_NS: u64 = 1_000_000_000;
 
 #[derive(Debug, thiserror::Error)]
 enum RequestError {
@@ -78,6 +80,8 @@ pub struct RequestExecutor {
     waiting_commands: Option<(usize, u64)>,
     /// The monotonic time at which the last request had been executed.
     execution_time: u64,
+    /// Until this monotonic time, the client has announced the end of the connection.
+    exit_deadline: Option<u64>,
 }
 
 impl RequestExecutor {
@@ -104,6 +108,7 @@ impl RequestExecutor {
             unattributed_value_count: 0,
             waiting_commands: None,
             execution_time: 0,
+            exit_deadline: None,
         }
     }
 
@@ -210,7 +215,10 @@ impl RequestExecutor {
             self.sources.get_or_register_stream(None, now).report_loss(0, time);
         }
         match end {
-            ConnectionEnd::Closed { .. } => self.sources.handle_end_of_stream(self.backlog_time.is_some()),
+            ConnectionEnd::Closed { .. } => {
+                let is_announced = self.exit_deadline.is_some_and(|deadline| now <= deadline);
+                self.sources.handle_end_of_stream(self.backlog_time.is_some(), is_announced);
+            }
             ConnectionEnd::Interrupted { executed_time } => self.sources.suspend_sources(executed_time),
         }
     }
@@ -228,7 +236,7 @@ impl RequestExecutor {
             return self.execute_command(serde_json::from_slice(line.bytes)?, arrival).await;
         }
         self.sources.add_request(arrival.earliest);
-        self.waiting_commands = None;
+        (self.waiting_commands, self.exit_deadline) = (None, None);
         let stamp = request.earliest_ns.and_then(|earliest_ns| {
             let stamp = self.clock.convert_stamps(&self.robot, earliest_ns, request.latest_ns.unwrap_or(earliest_ns));
             request.omissions.check("earliest_ns", stamp)
@@ -273,6 +281,12 @@ impl RequestExecutor {
             Command::CloseSource {} => {
                 self.sources.close_source();
                 self.store_sources().await;
+            }
+            Command::AnnounceExit {} => self.exit_deadline = Some(u64::MAX),
+            Command::Flush {} if self.sources.can_exit_with_flush() => {
+                self.robot.flush().await?;
+                self.exit_deadline =
+                    self.exit_deadline.max(Some(self.robot.get_monotonic_time() + EXIT_FLUSH_TIMEOUT_NS));
             }
             Command::OpenInput { name } => {
                 reopened = self.sources.open_input(name, arrival.earliest)?;
@@ -395,6 +409,7 @@ pub(crate) async fn execute_robot_command(robot: &Robot, command: Command) -> Re
         | Command::RegisterSource(_)
         | Command::AdvanceWatermark { .. }
         | Command::CloseSource {}
+        | Command::AnnounceExit {}
         | Command::OpenInput { .. }
         | Command::SetInputTimeout { .. }
         | Command::CloseInput {} => {}

@@ -16,7 +16,7 @@ use tokio::runtime::Runtime;
 
 use crate::AgentError;
 use crate::client::AgentClient;
-use crate::connection_sources::describe_source;
+use crate::connection_sources::{ANNOUNCING_SESSION_PREFIX, describe_source};
 use crate::executor::execute_robot_command;
 use crate::messages::{Command, EventRequest, Response};
 use crate::peer::read_own_program;
@@ -122,7 +122,8 @@ impl Recorder {
     ) -> Result<Self, AgentError> {
         // Each `RandomState` has random keys.
         let session = RandomState::new().hash_one((std::process::id(), Self::read_clock()));
-        let registration = Registration { description, role, session: Some(format!("{session:016x}")) };
+        let registration =
+            Registration { description, role, session: Some(format!("{ANNOUNCING_SESSION_PREFIX}{session:016x}")) };
         registration.validate()?;
         Ok(Self::new(Backend::Agent(AgentClient::connect(socket_path, Some(registration), response_timeout)?), source))
     }
@@ -304,10 +305,14 @@ impl Recorder {
                 source.write().take().into_iter().for_each(Source::close);
                 Ok(robot.finish_shutdown(deadline).await?)
             }),
-            Backend::Agent(_) => match self.execute_command(Command::Flush {}, drain_timeout) {
-                Err(AgentError::Timeout(_)) => Ok(false),
-                result => result.map(|_| true),
-            },
+            Backend::Agent(client) => {
+                // The flush waits for this response too. An earlier agent answers with an error.
+                let _ = client.send_command(&Command::AnnounceExit {}, Duration::ZERO);
+                match self.execute_command(Command::Flush {}, drain_timeout) {
+                    Err(AgentError::Timeout(_)) => Ok(false),
+                    result => result.map(|_| true),
+                }
+            }
         }
     }
 }

@@ -251,8 +251,9 @@ impl OfflineRobot {
     }
 
     /// States that no client can connect to this run. The clients of the previous run then stop buffering events,
-    /// and this run declares their spans without waiting for them.
+    /// and this run declares their spans without waiting for them. A location that this run records outlasts the run.
     pub fn without_socket(mut self) -> Self {
+        self.chain.update_sources(|sources, _| sources.set_single_source());
         match self.directory.remove_run_marker() {
             Ok(()) => self.chain.update_sources(|sources, now| sources.fail_awaited_sources(now)),
             Err(error) => tracing::warn!(%error, "cannot remove the run marker"),

@@ -89,9 +89,23 @@ impl Source {
     }
 
     /// Ends the source on purpose, after its last event.
-    pub fn close(mut self) {
-        self.shared.update_sources(|sources, now| sources.close_source(self.id, now));
+    pub fn close(self) {
+        self.end_source(true);
+    }
+
+    /// Ends a producer that has delivered all its events, and whose connection has ended without an announcement.
+    pub fn disconnect(self) {
+        self.end_source(false);
+    }
+
+    fn end_source(mut self, is_announced: bool) {
+        self.shared.update_sources(|sources, now| sources.close_source(self.id, is_announced, now));
         self.has_ended = true;
+    }
+
+    /// Ends a relay on purpose, and keeps expecting it. If a shutdown follows, the time until the reboot is covered.
+    pub fn exit(self) {
+        self.shared.update_sources(|sources, now| sources.announce_exit(self.id, now));
     }
 
     /// Ends the source's connection because the recorder stops. The next run declares the span from the source's

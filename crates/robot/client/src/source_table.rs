@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cbb_format::{SourceDescription, SourceGuarantee, SourceList};
 use serde::{Deserialize, Serialize};
 
+use crate::locators::{LocationField, Locators};
 use crate::lost_spans::LostSpans;
 use crate::{CLOCK_START_TIME, MAX_EVENT_DELAY, SourceError};
 
@@ -17,6 +18,8 @@ pub const RESUME_TIMEOUT_NS: u64 = 5_000_000_000;
 pub const MAX_SOURCE_LAG_MS: u64 = 60_000;
 /// The limit of relays and inputs together, and that of remembered closed inputs.
 pub const MAX_RELAY_COUNT: usize = 2048;
+/// A relay that exits this long before the recorder stops is part of the machine's shutdown.
+const MAX_SHUTDOWN_DURATION_NS: u64 = 120_000_000_000;
 const MAX_SESSION_BYTES: usize = 64;
 const MAX_SPORADIC_TOPIC_COUNT: usize = 1024;
 const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
@@ -110,8 +113,10 @@ struct Source {
     join_time: u64,
     /// The source can have events that the recorder has not read.
     has_backlog: bool,
-    /// The source has delivered all its events. It is absent only because it is required.
+    /// The source has closed itself. It is absent only because it is required.
     has_closed: bool,
+    /// When the relay announced its exit. It is still expected.
+    exit_time: Option<u64>,
 }
 
 impl Source {
@@ -171,7 +176,7 @@ pub(crate) struct StoredSource {
     guaranteed_time: u64,
     /// The source was running, so its events can have continued after the recorder's end.
     is_running: bool,
-    /// The source is required, and has closed itself.
+    /// The source is required and has closed itself, or is a relay that has exited during the shutdown.
     #[serde(default)]
     has_closed: bool,
 }
@@ -190,6 +195,9 @@ pub(crate) struct StoredTable {
     closed_inputs: BTreeMap<String, u64>,
     #[serde(default)]
     lost_spans: LostSpans,
+    /// Only a shutdown is certain to store the last ones.
+    #[serde(default)]
+    pub locators: Locators<SourceId>,
 }
 
 impl StoredTable {
@@ -235,6 +243,9 @@ pub(crate) struct SourceTable {
     /// The chain's last watermark on this monotonic clock, or 0.
     signed_watermark: u64,
     is_list_changed: bool,
+    locators: Locators<SourceId>,
+    /// The run's only source ends with the run, so its location lasts into the next run.
+    has_single_source: bool,
     /// Counts the changes that the next run must know.
     revision: u64,
 }
@@ -252,7 +263,8 @@ impl SourceTable {
         let is_outdated = restart != Restart::Clean && stored != StoredTable::default();
         let mut table =
             Self { required_names, closed_inputs: stored.closed_inputs, is_list_changed: true, ..Self::default() };
-        (table.revision, table.signed_watermark) = (is_outdated.into(), signed_watermark);
+        (table.revision, table.signed_watermark, table.locators) =
+            (is_outdated.into(), signed_watermark, stored.locators);
         if restart == Restart::Reboot {
             table.closed_inputs.values_mut().for_each(|time| *time = input_start_time.max(CLOCK_START_TIME));
         } else {
@@ -303,6 +315,10 @@ impl SourceTable {
 
     fn insert_source(&mut self, registration: Registration, state: State, watermark: u64, join_time: u64) -> SourceId {
         self.last_id += 1;
+        // Unrelated streams have the name of one interpreter.
+        if registration.description.kind != "stream" {
+            self.locators.add_source(SourceId(self.last_id), &registration.description.name);
+        }
         let source = Source {
             registration,
             state,
@@ -311,6 +327,7 @@ impl SourceTable {
             join_time,
             has_backlog: false,
             has_closed: false,
+            exit_time: None,
         };
         self.sources.insert(SourceId(self.last_id), source);
         self.is_list_changed = true;
@@ -385,6 +402,9 @@ impl SourceTable {
         }
         source.state = state;
         self.revision += u64::from(get_stored_state(source) != previous);
+        if matches!(state, State::Absent | State::Ended { .. }) {
+            self.locators.end_source(id, None);
+        }
     }
 
     /// Declares the span from the source's watermark to `now`.
@@ -465,13 +485,18 @@ impl SourceTable {
         self.sources.iter().any(|(other_id, other)| *other_id != id && other.is_active() && other.get_name() == name)
     }
 
-    /// Ends a source that has delivered all its events. Only a required source stays expected.
-    pub fn close_source(&mut self, id: SourceId, now: u64) {
+    /// Ends a source that has delivered all its events. Only a required source stays expected. Unless the end
+    /// `is_announced`, that source counts as lost.
+    pub fn close_source(&mut self, id: SourceId, is_announced: bool, now: u64) {
         let Some(source) = self.sources.get_mut(&id) else {
             return;
         };
         let (name, role) = (source.get_name().to_owned(), source.registration.role);
-        source.has_closed = true;
+        source.has_closed = is_announced;
+        // A stream that sends one event and ends is usual, and has no other way to end.
+        if !is_announced && source.registration.description.kind != "stream" {
+            self.locators.end_source(id, Some(now));
+        }
         match source.state {
             State::Silent { .. } => self.declare_loss(id, Some(now), now),
             _ => source.raise_watermark(now),
@@ -489,6 +514,11 @@ impl SourceTable {
             self.is_list_changed = true;
         }
         self.set_state(id, State::Ended { time: now });
+    }
+
+    /// Notes that the relay `id` is about to end on purpose.
+    pub fn announce_exit(&mut self, id: SourceId, now: u64) {
+        self.sources.entry(id).and_modify(|source| source.exit_time = Some(now));
     }
 
     /// Ends a source that can have had further events. A relay or a required source stays expected.
@@ -603,6 +633,22 @@ impl SourceTable {
         &self.lost_spans
     }
 
+    pub fn set_single_source(&mut self) {
+        self.has_single_source = true;
+    }
+
+    /// Notes that `field` is now that of the source `id`. With `None`, no source's end concerns it.
+    pub fn set_locator(&mut self, field: LocationField, id: Option<SourceId>) {
+        let source =
+            id.filter(|_| !self.has_single_source).and_then(|id| Some((id, self.sources.get(&id)?.get_name())));
+        self.locators.set_locator(field, source);
+    }
+
+    /// See [`Locators::take_ended_locator`].
+    pub fn take_ended_locator(&mut self, field: LocationField, has_event: bool, now: u64) -> bool {
+        self.locators.take_ended_locator(field, has_event, now)
+    }
+
     pub fn take_losses(&mut self) -> Vec<SourceLoss> {
         std::mem::take(&mut self.losses)
     }
@@ -659,9 +705,16 @@ impl SourceTable {
             watermark: source.watermark,
             guaranteed_time: source.get_guaranteed_time(),
             is_running: source.state != State::Absent,
-            has_closed: source.has_closed,
+            // The watermark of an absent source follows the present.
+            has_closed: source.has_closed
+                || source.exit_time.is_some_and(|time| source.watermark <= time + MAX_SHUTDOWN_DURATION_NS),
         };
         let sources = self.sources.values().filter(|source| source.is_stored()).map(convert_source).collect();
-        StoredTable { sources, closed_inputs: self.closed_inputs.clone(), lost_spans: self.lost_spans.clone() }
+        StoredTable {
+            sources,
+            closed_inputs: self.closed_inputs.clone(),
+            lost_spans: self.lost_spans.clone(),
+            locators: self.locators.clone(),
+        }
     }
 }

@@ -136,3 +136,37 @@ async fn library_refuses_events_if_its_socket_directory_is_removed() {
     std::fs::remove_dir(cluster.get_path("run")).unwrap();
     assert!(is_event_refused(&recorder));
 }
+
+#[tokio::test]
+async fn robot_is_unlocated_and_covered_on_every_route_after_its_locator_has_ended() {
+    for zone in [Some("aisle"), None] {
+        let cluster = start_cluster_with_cart().await;
+        let agent = start_socket_agent(&cluster).await;
+        // Streams have no timeout, so a loaded machine cannot cause a loss, which would also end the location.
+        let connect_stream = || Recorder::connect_for_commands(&cluster.get_path("agent.sock")).unwrap();
+        let record_event = |recorder: &Recorder, event: &Event<'_>| {
+            recorder.record(event).unwrap();
+            recorder.execute_command(cbb_agent::messages::Command::Flush {}, TIMEOUT).unwrap();
+        };
+        let (locator, safety) = (connect_stream(), connect_stream());
+        let pose = cbb_format::Pose::from_metres(38.0, 5.0, 0.0).ok();
+        record_event(&locator, &Event { event_type: "locate", zone, pose, ..Event::default() });
+        locator.close_source(TIMEOUT).unwrap();
+        record_event(&safety, &Event { event_type: "collision", ..Event::default() });
+        // The index decides for a window whose blocks have no event.
+        let mut time = Timestamp::now();
+        for _ in 0..3 {
+            list_reasons_at(&cluster, time, "").await;
+            time = Timestamp::now();
+        }
+        assert_eq!(list_reasons_at(&cluster, time, "").await, [].into());
+        let selection = format!("--site plant --from {time} --to {time} --near 45,5,2");
+        cluster.run(&format!("export {selection} --output area.cbb")).await.assert_success();
+        for route in [&selection, "--bundle area.cbb --trust-root cluster/trust-root.json"] {
+            let answer = run_query(&cluster, route).await;
+            assert_eq!((&answer["unlocated"], &answer["elsewhere"]), (&json!(["cart"]), &json!([])), "{route}");
+        }
+        drop((locator, safety));
+        stop_socket_agent(agent).await;
+    }
+}

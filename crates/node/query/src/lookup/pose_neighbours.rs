@@ -41,11 +41,13 @@ impl NeighbourBlocks {
             return Ok(blocks);
         }
         blocks.can_be_bridge = find_previous(Feature::Subject(stay))?.is_some();
-        let first = blocks.previous_pose.as_ref().map(|block| block.range.sequences.first);
-        if let Some(first) = first.filter(|first| start - first <= MAX_LINKING_ENTRIES + 1) {
+        let previous = blocks.previous_pose.as_ref().map(|block| (block.range.sequences.first, &block.zones));
+        if let Some((first, zones)) = previous.filter(|(first, _)| start - first <= MAX_LINKING_ENTRIES + 1) {
             let flags = SummaryFlags(SummaryFlags::OVERFLOW.0 | SummaryFlags::EXPIRED.0);
-            let is_discontinuity =
-                |summary: &Summary| summary.flags.intersects(flags) || summary.has_type(system::RECOVERY);
+            // Another zone ends the pose, also if the robot then returns to the pose's zone.
+            let is_discontinuity = |summary: &Summary| {
+                summary.flags.intersects(flags) || summary.has_type(system::RECOVERY) || summary.zones != *zones
+            };
             blocks.is_previous_linked =
                 status.ranges.iter().any(|range| range.sequences.contains(first) && range.sequences.contains(start))
                     && index.find_last_block(SequenceRange::new(first, start - 1), is_discontinuity)?.is_none();

@@ -276,7 +276,7 @@ async fn source_that_is_lost_at_a_stop_stays_lost_until_after_a_reboot() {
             config.required_sources.extend(is_required.then(|| "can".into()));
             directory.write_config(&config).unwrap();
             machine.start_agent();
-            // The end of a producer's connection closes the producer, so a lost one never starts.
+            // This lost producer never starts.
             if has_closed || role == SourceRole::Relay {
                 let mut client = machine.connect_client("can", role);
                 machine.run_for(SECOND, &mut [&mut client]).await;
@@ -301,6 +301,42 @@ async fn source_that_is_lost_at_a_stop_stays_lost_until_after_a_reboot() {
             let expected = Vec::from_iter((!has_closed).then(|| ("can".to_owned(), 1)));
             assert_eq!(Vec::from_iter(downtime_losses), expected, "role={role:?}, is_required={is_required}");
             assert!(machine.get_robot().get_status().follows_shutdown);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn downtime_before_a_reboot_is_covered_only_if_the_expected_source_has_announced_its_exit() {
+    for role in [SourceRole::Producer, SourceRole::Relay] {
+        for (command, stop_delay, is_lost) in [
+            (None, SECOND, true),
+            (Some(Command::AnnounceExit {}), SECOND, false),
+            // An earlier library closes with a flush.
+            (Some(Command::Flush {}), SECOND, false),
+            (Some(Command::AnnounceExit {}), 200 * SECOND, role == SourceRole::Relay),
+        ] {
+            let mut machine = Machine::enroll(RobotOptions::default());
+            let directory = RobotDirectory::new(&machine.platform, Path::new(DIRECTORY));
+            let mut config = directory.read_config().unwrap();
+            config.required_sources.extend((role == SourceRole::Producer).then(|| "can".into()));
+            directory.write_config(&config).unwrap();
+            machine.start_agent();
+            let mut client = machine.connect_client("can", role);
+            for (command, duration) in [(Some(&Command::Flush {}), 2 * SECOND), (command.as_ref(), SECOND / 10)] {
+                command.into_iter().for_each(|command| _ = client.send_command(command).unwrap());
+                machine.run_for(duration, &mut [&mut client]).await;
+            }
+            drop(client);
+            machine.run_for(stop_delay, &mut []).await;
+            machine.stop_agent().await;
+            machine.reboot();
+            machine.start_agent();
+            machine.run_for(2 * SECOND, &mut []).await;
+            let includes_downtime = |entry: &SealedEntry| {
+                matches!(entry.system_event, Some(SystemEvent::Loss { first_monotonic_time: 0, .. }))
+            };
+            let is_declared = machine.list_sealed_entries().iter().any(includes_downtime);
+            assert_eq!(is_declared, is_lost, "role={role:?}, command={command:?}, stop_delay={stop_delay:?}");
         }
     }
 }

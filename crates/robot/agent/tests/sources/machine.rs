@@ -108,6 +108,7 @@ pub struct SealedEntry {
     pub header: Header,
     pub event_type: String,
     pub source: String,
+    pub zone: String,
     pub payload: Vec<u8>,
     pub system_event: Option<SystemEvent>,
 }
@@ -261,6 +262,7 @@ impl Machine {
                     header: entry.header,
                     event_type,
                     source: entry.source.into(),
+                    zone: entry.zone.into(),
                     payload,
                     system_event,
                 }

@@ -1,6 +1,7 @@
 //! Sources under stops, crashes, freezes and reboots, with the agent's and the library's own code on a virtual clock.
 
 mod finality;
+mod location;
 mod machine;
 
 use std::path::Path;

@@ -10,8 +10,12 @@ use super::losses::Loss;
 use super::schemas::Schema;
 use super::update_order::Update;
 use super::watermarks::format_loss_name;
+use crate::locators::LocationField;
 use crate::source_table::SourceId;
 use crate::{Event, EventTime, Omissions, Receipt, RecordError};
+
+/// The zone of a heartbeat that ends the pose of a robot without a zone.
+const UNLOCATED_ZONE: &str = "cbb.unlocated";
 
 /// Returns the type that `event` describes, if it is a valid schema entry.
 fn find_described_type<'a>(event: &Event<'a>) -> Option<&'a str> {
@@ -90,6 +94,10 @@ impl ChainWriter {
         if event.redelivered || (is_in_ended_loss && is_late(earliest, entry_time)) {
             self.remove_lower_bound(entry_time);
         }
+        if !system::is_system_type(event.event_type) {
+            self.end_outlived_location(Some(event));
+        }
+        self.update_locators(event, source_id);
         let token = self.append_located_event(event, update);
         if let Some((event_type, schema)) = declared_schema {
             self.schemas.set_current(source_id, event_type, schema);
@@ -156,6 +164,46 @@ impl ChainWriter {
         if self.losses.take_named_start() {
             let loss = self.create_loss(None, 0, entry_time.cast_signed(), entry_time);
             self.append_declaration(&loss, true);
+        }
+    }
+
+    fn get_current_zone(&self) -> &Name {
+        self.location.pending_zone.as_ref().unwrap_or(&self.head.zone)
+    }
+
+    /// Ends the zone and the pose whose source has ended, unless the next entry is an `event` that replaces them.
+    pub(super) fn end_outlived_location(&mut self, event: Option<&Event<'_>>) {
+        let now = self.clock.get_monotonic_time();
+        let [has_zone_ended, has_pose_ended] = [LocationField::Zone, LocationField::Pose]
+            .map(|field| self.sources.take_ended_locator(field, event.is_some(), now));
+        if !has_zone_ended && !has_pose_ended {
+            return;
+        }
+        let own_event = event.filter(|event| event.get_vehicle().is_none());
+        let (zone, named_zone) = (self.get_current_zone().clone(), own_event.and_then(|event| event.zone));
+        let next_zone = named_zone.unwrap_or(if has_zone_ended { "" } else { &zone });
+        if has_pose_ended && next_zone == zone && own_event.is_none_or(|event| event.pose.is_none()) {
+            // A pose stays in force until the zone changes, so the robot leaves its zone for one entry.
+            self.location.pending_zone = Some(if zone.is_empty() { UNLOCATED_ZONE } else { "" }.into());
+            self.append_system_event(&SystemEvent::Heartbeat);
+            self.location.pending_zone = Some(zone);
+            self.append_system_event(&SystemEvent::Heartbeat);
+        } else if has_zone_ended && named_zone.is_none() && !zone.is_empty() {
+            self.location.pending_zone = Some(Name::default());
+            self.append_system_event(&SystemEvent::Heartbeat);
+        }
+    }
+
+    /// Notes that the location in `event`, which is appended next, is from `source_id`.
+    fn update_locators(&mut self, event: &Event<'_>, source_id: SourceId) {
+        if event.get_vehicle().is_some() {
+            return;
+        }
+        if event.pose.is_some() || event.zone.is_some_and(|zone| self.get_current_zone() != zone) {
+            self.sources.set_locator(LocationField::Pose, event.pose.map(|_| source_id));
+        }
+        if event.zone.is_some() {
+            self.sources.set_locator(LocationField::Zone, Some(source_id));
         }
     }
 

@@ -11,6 +11,7 @@ use cbb_format::{LossOrigin, SourceDescription, SourceList, Watermark};
 use super::ChainWriter;
 use super::losses::Loss;
 use super::schemas::SchemaTable;
+use crate::locators::LocationField;
 use crate::source_file::SourceState;
 use crate::source_table::{Restart, SourceId, SourceTable};
 use crate::{CLOCK_START_TIME, Event, MAX_EVENT_DELAY};
@@ -30,12 +31,16 @@ pub(super) fn format_loss_name(name: &str) -> String {
 
 impl ChainWriter {
     /// Continues `state`, and appends the source list, which promises that this boot has watermarks.
-    pub fn start_sources(&mut self, state: SourceState, has_same_clock: bool, required_names: Vec<String>) {
+    pub fn start_sources(&mut self, mut state: SourceState, has_same_clock: bool, required_names: Vec<String>) {
         let restart = match (has_same_clock, self.boot.follows_shutdown) {
             (true, true) => Restart::Clean,
             (true, false) => Restart::Unclean,
             (false, _) => Restart::Reboot,
         };
+        if !self.boot.follows_shutdown {
+            // The earlier location excludes the robot from no area.
+            state.table.locators = Default::default();
+        }
         let (input_start_time, previous_watermark) = (self.input.get_start_time(), self.input.get_previous_watermark());
         let (start_time, watermark) = (self.head.monotonic_time, previous_watermark.unwrap_or(0));
         self.sources =
@@ -167,6 +172,8 @@ impl ChainWriter {
         let (refused_count, last_monotonic_time) = (loss.event_count, loss.end_time);
         let entry = SystemEvent::Overflow { refused_count, first_monotonic_time, last_monotonic_time };
         self.append_named_system_event(&entry, &origin);
+        // No pose is trusted across that entry.
+        self.sources.set_locator(LocationField::Pose, None);
         self.losses.add_declaration(span_start_time..=self.head.monotonic_time);
         if is_retraction {
             self.segments.mark_retraction(self.next_sequence);
@@ -240,6 +247,7 @@ impl ChainWriter {
         };
         self.entry_time = Some(entry_time);
         self.append_deferred_entries();
+        self.end_outlived_location(None);
         self.append_system_event(&SystemEvent::Watermark(entry));
         self.entry_time = None;
         self.sources.set_signed_watermark(watermark);

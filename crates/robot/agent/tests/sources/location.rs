@@ -1,0 +1,101 @@
+//! A zone or a pose ends with its source, unless the robot records nothing more.
+
+use cbb_format::Pose;
+
+use super::*;
+
+/// Returns the zones of the chain since its last `locate` event, without repetitions.
+fn list_zones(machine: &Machine) -> Vec<String> {
+    let entries = machine.list_sealed_entries();
+    let index = entries.iter().rposition(|entry| entry.event_type == "locate").unwrap();
+    let mut zones = Vec::from_iter(entries[index..].iter().map(|entry| entry.zone.clone()));
+    zones.dedup();
+    zones
+}
+
+/// Returns a machine with the clients `safety` and `locator`. The latter has reported `zone` and a pose.
+async fn start_with_locator(zone: Option<&str>) -> (Machine, Client, Client) {
+    let mut machine = Machine::start();
+    let [mut safety, mut locator] =
+        ["safety", "locator"].map(|name| machine.connect_client(name, SourceRole::Producer));
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    let pose = Pose::from_metres(38.0, 5.0, 0.0).ok();
+    send_event(&mut locator, &Event { zone, pose, ..create_event("locate") }).unwrap();
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    (machine, safety, locator)
+}
+
+async fn close_client(machine: &mut Machine, mut client: Client) {
+    client.send_command(&Command::AnnounceExit {}).unwrap();
+    machine.run_for(SECOND / 50, &mut [&mut client]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn location_ends_at_the_first_event_after_its_source_without_a_loss() {
+    for (zone, expected) in [(Some("aisle"), &["aisle", ""][..]), (None, &["", "cbb.unlocated", ""])] {
+        for is_closed in [false, true] {
+            let (mut machine, mut safety, locator) = start_with_locator(zone).await;
+            if is_closed {
+                close_client(&mut machine, locator).await
+            } else {
+                drop(locator)
+            }
+            machine.run_for(SECOND, &mut [&mut safety]).await;
+            assert_eq!(list_zones(&machine), expected[..1]);
+            for _ in 0..2 {
+                send_event(&mut safety, &create_event("collision")).unwrap();
+                machine.run_for(SECOND, &mut [&mut safety]).await;
+            }
+            assert_eq!(list_zones(&machine), expected);
+            let entries = machine.list_sealed_entries();
+            assert!(entries.iter().all(|entry| entry.event_type != "collision" || entry.zone.is_empty()));
+            assert_eq!(count_entries(&machine, "cbb.overflow"), 0);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_robot_keeps_only_the_location_of_a_source_that_has_announced_its_exit() {
+    for (is_closed, expected) in [(false, &["aisle", ""][..]), (true, &["aisle"])] {
+        let (mut machine, mut safety, locator) = start_with_locator(Some("aisle")).await;
+        if is_closed {
+            close_client(&mut machine, locator).await
+        } else {
+            drop(locator)
+        }
+        machine.run_for(8 * SECOND, &mut [&mut safety]).await;
+        assert_eq!(list_zones(&machine), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn location_outlasts_a_shutdown_and_then_needs_its_source() {
+    for (has_locator, expected) in [(false, &["aisle", ""][..]), (true, &["aisle"])] {
+        let (mut machine, safety, locator) = start_with_locator(Some("aisle")).await;
+        drop((safety, locator));
+        machine.run_for(2 * SECOND, &mut []).await;
+        machine.stop_agent().await;
+        machine.reboot();
+        machine.start_agent();
+        let names = ["safety", if has_locator { "locator" } else { "camera" }];
+        let mut clients = names.map(|name| machine.connect_client(name, SourceRole::Producer));
+        machine.run_for(SECOND, &mut clients.each_mut()).await;
+        assert_eq!(list_zones(&machine), ["aisle"]);
+        send_event(&mut clients[0], &create_event("collision")).unwrap();
+        machine.run_for(SECOND, &mut clients.each_mut()).await;
+        assert_eq!(list_zones(&machine), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn location_outlasts_a_restart_of_the_agent_and_the_end_of_another_source() {
+    let (mut machine, mut safety, mut locator) = start_with_locator(Some("aisle")).await;
+    machine.stop_agent().await;
+    machine.start_agent();
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    drop(safety);
+    machine.run_for(8 * SECOND, &mut [&mut locator]).await;
+    send_event(&mut locator, &create_event("tick")).unwrap();
+    machine.run_for(SECOND, &mut [&mut locator]).await;
+    assert_eq!(list_zones(&machine), ["aisle"]);
+}
