@@ -95,6 +95,11 @@ pub(super) struct Continuity<Time = i64> {
     /// When that announcement arrived, unless it was a retained message.
     #[serde(skip)]
     offline_time: Option<i64>,
+    /// The `timestamp` of the last announcement, and that of the last state or `ONLINE`.
+    #[serde(default)]
+    offline_timestamp: Option<i64>,
+    #[serde(default)]
+    online_timestamp: Option<i64>,
     /// The state timeout has passed, or the broker has published the last will. The loss is declared continuously.
     #[serde(rename = "is_connection_broken")]
     is_lost: bool,
@@ -126,6 +131,8 @@ impl<Time: Copy + Default> Continuity<Time> {
             last_messages: last_messages.collect(),
             watermark: self.watermark.map(&convert),
             is_offline: self.is_offline,
+            offline_timestamp: self.offline_timestamp,
+            online_timestamp: self.online_timestamp,
             is_lost: self.is_lost,
             ..Continuity::default()
         }
@@ -245,18 +252,28 @@ impl Continuity {
         self.is_offline_confirmed = false;
     }
 
-    pub fn handle_connection(
-        &mut self,
-        connection_state: &Value,
-        message: &MqttMessage<'_>,
-        sink: &mut MessageSink<'_>,
-    ) {
-        match connection_state.as_str() {
+    /// Whether a retained `OFFLINE` with `timestamp` can precede the vehicle's last known message. A broker that
+    /// restarts from an old save delivers such a message.
+    fn can_be_outdated(&self, timestamp: Option<i64>) -> bool {
+        let was_online = self.online_timestamp.is_some() || self.last_messages.contains_key("state");
+        let is_new = timestamp.is_some_and(|timestamp| {
+            self.offline_timestamp != Some(timestamp)
+                && Some(timestamp.saturating_add(SHUTDOWN_DURATION_NS)) >= self.online_timestamp
+        });
+        was_online && !self.is_offline && !is_new
+    }
+
+    pub fn handle_connection(&mut self, document: &Value, message: &MqttMessage<'_>, sink: &mut MessageSink<'_>) {
+        let timestamp = Stamp::read(document, message).map(|stamp| stamp.true_time);
+        match document["connectionState"].as_str() {
             Some("ONLINE") => {
+                self.online_timestamp = self.online_timestamp.max(timestamp);
                 (self.is_offline, self.is_offline_confirmed) = (false, false);
                 self.can_have_lost_state |= self.watermark.is_some() && !message.is_retained;
             }
+            Some("OFFLINE" | "HIBERNATING") if message.is_retained && self.can_be_outdated(timestamp) => {}
             Some("OFFLINE" | "HIBERNATING") => {
+                self.offline_timestamp = timestamp;
                 self.end_expectation(sink.vehicle, sink.sink);
                 (self.is_offline, self.is_offline_confirmed) = (true, true);
                 self.offline_time = (!message.is_retained).then_some(message.received_at);
@@ -275,6 +292,9 @@ impl Continuity {
     pub fn check_header(&mut self, header: Header<'_>, template: &Event<'_>, sink: &mut MessageSink<'_>) -> Succession {
         let Header { name, header_id, stamp } = header;
         let previous = self.last_messages.get(name).copied().unwrap_or_default();
+        if let Some(stamp) = stamp.filter(|_| name == "state") {
+            self.online_timestamp = Some(stamp.true_time);
+        }
         if header_id.is_some() || stamp.is_some() || previous.header_id.is_some() {
             let last_message = LastMessage {
                 // A message without a `headerId` has arrived, so its number is not missing.

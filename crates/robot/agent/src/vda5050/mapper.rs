@@ -289,7 +289,7 @@ impl MessageMapper {
         let sink = &mut MessageSink { sink, vehicle: vehicle_name, earliest, origin, received_at: message.received_at };
         vehicle.continuity.declare_delay(&message, sink);
         if name == "connection" {
-            vehicle.continuity.handle_connection(&document["connectionState"], &message, sink);
+            vehicle.continuity.handle_connection(&document, &message, sink);
         }
         if name == "connection" || is_stamped {
             self.first_vehicle.end_expectation(SOURCE_NAME, sink.sink);

@@ -301,3 +301,29 @@ fn covered_instant_lacks_no_state_and_stays_covered() {
         "covered_count={covered_count}, incomplete_count={incomplete_count}"
     );
 }
+
+#[test]
+fn retained_offline_ends_a_vehicle_only_if_it_follows_the_last_state() {
+    let create_offline = |stamp_ms: Option<i64>| {
+        let mut message = stamp_ms.map_or(json!({}), |stamp_ms| create_message(0, stamp_ms));
+        message["connectionState"] = "OFFLINE".into();
+        message.to_string()
+    };
+    // The vehicle's clock has stepped back since the `OFFLINE` of 900 s.
+    for (stamp_ms, is_lost) in [(Some(1000), true), (None, true), (Some(900_000), true), (Some(6000), false)] {
+        for is_restarted in [false, true] {
+            let mut fixture = Fixture::new(&[]);
+            fixture.send_message("uagv/v2/acme/7/connection", &create_offline(Some(900_000)), true);
+            fixture.send_at(5100, "7/state", &create_message(0, 5050));
+            fixture.mapper.end_subscription();
+            if is_restarted {
+                let (_, continuity, _) = fixture.mapper.list_continuities().next().unwrap();
+                let continuity = serde_json::from_value(serde_json::to_value(continuity).unwrap()).unwrap();
+                let continuity = continuity::Continuity::<i64>::convert_times(&continuity, |time| time);
+                fixture.mapper.restore_continuity("acme/7", continuity, Default::default());
+            }
+            fixture.send_message("uagv/v2/acme/7/connection", &create_offline(stamp_ms), true);
+            assert_eq!(fixture.list_lost_names(99).len(), usize::from(is_lost), "stamp_ms={stamp_ms:?}");
+        }
+    }
+}
