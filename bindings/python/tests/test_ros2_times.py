@@ -264,3 +264,30 @@ def test_publisher_beyond_the_bound_is_named(fleet: Fleet, node: Any) -> None:
     assert any(name.startswith("node=/test topic=/far") for name in names)
     recorder.terminate()
     assert recorder.communicate()[1].count(b"--max-clock-error") == 1
+
+
+@pytest.mark.parametrize(
+    ("removal_time", "new_name", "is_expected"),
+    [(101, None, False), (120, None, True), (120, "other", True), (120, "arm", False)],
+    ids=["clean-end", "expired-lease", "other-node", "restarted-node"],
+)
+def test_periodic_publisher_is_expected_after_its_lease_has_expired(
+    removal_time: int, new_name: str | None, is_expected: bool
+) -> None:
+    def create_endpoint(name: str) -> Any:
+        return mock.Mock(node_namespace="/", node_name=name)
+
+    report_loss, discovery = mock.Mock(), DiscoveryState(start_time=10, poll_time=100)
+    checker = ContinuityChecker(report_loss, discovery, is_periodic=True)
+    checker.check_message(b"arm", 1, 100, (100, 100), False)
+    for now in range(100, 160):
+        if now == 150:
+            report_loss.reset_mock()
+        endpoints = {b"arm": create_endpoint("arm")} if now < removal_time else {}
+        if new_name and now >= 110:
+            endpoints[b"new"] = create_endpoint(new_name)
+            checker.check_message(b"new", now - 109, now, (now, now), False)
+        checker.update_publishers(endpoints, now)
+    assert report_loss.called == is_expected
+    # The watermark waits for the next declaration.
+    assert (checker.get_pending_time() < 159) == is_expected

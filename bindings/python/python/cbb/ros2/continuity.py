@@ -9,7 +9,7 @@ import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple, Protocol
 
-from cbb.ros2.publishers import Offer, get_offer
+from cbb.ros2.publishers import Offer, get_node_name, get_offer
 
 # How long a publisher may have published before the graph lists it, and how long a message may be
 # in flight. Fast DDS announces a participant, and offers unacknowledged messages, every 3 s.
@@ -85,6 +85,8 @@ class _Publisher:
     """When the graph last had it."""
     is_start_checked: bool = False
     last_number: int | None = None
+    silent_since: float | None = None
+    """The start of the declared silence of a periodic publisher."""
 
 
 class ContinuityChecker:
@@ -96,10 +98,13 @@ class ContinuityChecker:
         self._report_loss, self._discovery, self._is_periodic = report_loss, discovery, is_periodic
         self._publishers: dict[bytes, _Publisher] = {}
         self._endpoints: Mapping[bytes, Any] = {}
+        # The periodic publishers that left the graph while silent, as when their lease expires.
+        self._unreachable_endpoints: dict[bytes, Any] = {}
 
     def get_pending_time(self) -> float:
         """Return the earliest start of a span that a running timeout can still declare."""
-        publishers = (self._publishers.get(key) for key in self._endpoints)
+        keys = (*self._endpoints, *self._unreachable_endpoints)
+        publishers = (self._publishers.get(key) for key in keys)
         times = (
             publisher.complete_until
             for publisher in publishers
@@ -110,7 +115,10 @@ class ContinuityChecker:
     def update_publishers(self, endpoints: Mapping[bytes, Any], now: float) -> None:
         """Declare each publisher that has ended, has returned, or is silent for too long."""
         for publisher_id in self._endpoints.keys() - endpoints.keys():
-            self._declare_end(publisher_id, now)
+            if self._get_publisher(publisher_id, now).silent_since is None:
+                self._declare_end(publisher_id, now)
+            else:
+                self._unreachable_endpoints[publisher_id] = self._endpoints[publisher_id]
         for publisher_id, endpoint in endpoints.items():
             publisher = self._get_publisher(publisher_id, now)
             if publisher.listed_time is not None and publisher_id not in self._endpoints:
@@ -123,11 +131,39 @@ class ContinuityChecker:
                 publisher.is_start_checked |= silence > DISCOVERY_SECONDS
             elif silence > FIRST_MESSAGE_TIMEOUT_SECONDS:
                 self._declare_start(publisher)
-            is_overdue = publisher.complete_until < now - DISCOVERY_SECONDS
-            if self._is_periodic and publisher.is_start_checked and is_overdue:
-                self._report_loss(0, publisher.complete_until, "a periodic publisher is silent")
-                publisher.complete_until = now
+            if self._is_periodic and publisher.is_start_checked:
+                self._declare_silence(publisher, now, "a periodic publisher is silent")
         self._endpoints = endpoints
+        self._update_unreachable_publishers(now)
+
+    def _declare_silence(self, publisher: _Publisher, now: float, cause: str) -> None:
+        if publisher.complete_until < now - DISCOVERY_SECONDS:
+            self._report_loss(0, publisher.complete_until, cause)
+            if publisher.silent_since is None:
+                publisher.silent_since = publisher.complete_until
+            publisher.complete_until = now
+
+    def _update_unreachable_publishers(self, now: float) -> None:
+        """Expect each one until it returns, or its node has started a new publisher."""
+        for publisher_id, endpoint in list(self._unreachable_endpoints.items()):
+            publisher, node_name = self._get_publisher(publisher_id, now), get_node_name(endpoint)
+            last_time = publisher.silent_since or publisher.complete_until
+            is_replaced = node_name is not None and any(
+                get_node_name(other_endpoint) == node_name
+                and self._get_publisher(key, now).discovery_time > last_time
+                for key, other_endpoint in self._endpoints.items()
+            )
+            if publisher_id in self._endpoints:
+                del self._unreachable_endpoints[publisher_id]
+            elif is_replaced:
+                del self._unreachable_endpoints[publisher_id]
+                self._declare_end(publisher_id, now)
+            else:
+                cause = (
+                    f"a periodic publisher of node={node_name} is unreachable; "
+                    "if it has ended for good, restart this node"
+                )
+                self._declare_silence(publisher, now, cause)
 
     def has_new_publisher(self, now: float) -> bool:
         """Return whether a publisher may not have matched its subscription yet."""
@@ -171,6 +207,7 @@ class ContinuityChecker:
             lost_count = number - publisher.last_number - 1
             self._report_loss(lost_count, publisher.complete_until, "messages were lost")
         publisher.is_start_checked, publisher.last_number = True, number or 0
+        publisher.silent_since = None
         # A lost successor can be as old as this timestamp. A slow clock is no periodic silence.
         is_dated_by_arrival = self._is_periodic or max_clock_error == math.inf
         message_time = earliest_time if is_dated_by_arrival else origin_time
