@@ -1,6 +1,7 @@
 //! The sources of one connection: its own, and the inputs that it has opened. All times are monotonic.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cbb_client::{MAX_EVENT_DELAY, Registration, Robot, Source, SourceError, SourceRole};
 use cbb_format::{SourceDescription, SourceGuarantee, SourceTimeBasis};
@@ -69,6 +70,12 @@ impl ConnectionSources {
 
     pub fn is_registered(&self) -> bool {
         self.registration.is_some()
+    }
+
+    /// Returns how old an event of the connection can be.
+    pub fn get_max_age(&self) -> Duration {
+        let max_age_ms = self.registration.as_ref().map(|registration| registration.description.max_age_ms);
+        Duration::from_millis(max_age_ms.unwrap_or(DEFAULT_MAX_AGE_MS))
     }
 
     /// Whether the client can be an earlier library, whose `close` sends only a `flush`.

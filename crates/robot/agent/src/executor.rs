@@ -233,7 +233,12 @@ impl RequestExecutor {
             self.waiting_commands = (arrival.latest < self.execution_time).then_some((count + 1, time));
             // Only a command that waited behind other requests can have events behind it in a stream's buffer.
             self.backlog_time.take_if(|_| self.waiting_commands.is_none() && !self.sources.is_registered());
-            return self.execute_command(serde_json::from_slice(line.bytes)?, arrival).await;
+            let result = async { self.execute_command(serde_json::from_slice(line.bytes)?, arrival).await }.await;
+            let has_text = |text: &str| memchr::memmem::find(line.bytes, text.as_bytes()).is_some();
+            if result.is_err() && ["report_dropped", "event_count"].into_iter().any(has_text) {
+                self.declare_refused_report(&request, arrival);
+            }
+            return result;
         }
         self.sources.add_request(arrival.earliest);
         (self.waiting_commands, self.exit_deadline) = (None, None);
@@ -315,6 +320,16 @@ impl RequestExecutor {
             _ => drop(execute_robot_command(&self.robot, command).await?),
         }
         Ok(Response::Status { status: self.robot.get_status().into(), reopened, time_ns })
+    }
+
+    /// Declares the loss of an invalid `report_dropped_events`, as far back as its valid fields reach. Without a valid
+    /// start, the loss can be as old as any event of the source.
+    fn declare_refused_report(&mut self, request: &ParsedRequest, arrival: Arrival) {
+        let stamps = [request.earliest_ns, request.latest_ns].into_iter().flatten();
+        let stamp_times = stamps.filter_map(|stamp| self.convert_start_time(Some(stamp), 0, arrival).ok());
+        let age_time = subtract_age(arrival.earliest, request.age.max(self.sources.get_max_age()));
+        let start_time = stamp_times.fold(age_time, i64::min);
+        self.sources.get_or_register_stream(None, arrival.earliest).report_loss(0, start_time);
     }
 
     /// Returns a lower bound on the monotonic time that a command states as `stamp` or else as `age_ms`.

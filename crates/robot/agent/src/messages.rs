@@ -97,7 +97,7 @@ pub enum Command {
         /// The number of events. 0 with an age is an unknown number.
         event_count: u64,
         /// How long ago the first of them happened.
-        #[serde(default, skip_serializing_if = "is_zero")]
+        #[serde(default, skip_serializing_if = "is_zero", deserialize_with = "read_age_ms")]
         age_ms: u64,
         /// When the first of them happened, in place of `age_ms`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -244,6 +244,14 @@ impl RegistrationRequest {
             role: if relay { SourceRole::Relay } else { SourceRole::Producer },
             session,
         }
+    }
+}
+
+/// Rounds up, because the age of an event can have a fraction too.
+fn read_age_ms<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    match Option::<f64>::deserialize(deserializer)?.unwrap_or(0.0) {
+        age_ms if age_ms >= 0.0 => Ok(age_ms.ceil() as u64),
+        age_ms => Err(serde::de::Error::custom(format_args!("age_ms={age_ms} is negative"))),
     }
 }
 

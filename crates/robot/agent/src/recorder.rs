@@ -271,6 +271,12 @@ impl Recorder {
         !matches!(self.get_backend(), Ok(Backend::Agent(client)) if !client.is_idle())
     }
 
+    /// Returns how many events were refused after their calls had returned without a token.
+    #[cfg(feature = "mcap")]
+    pub(crate) fn get_late_refusal_count(&self) -> u64 {
+        if let Ok(Backend::Agent(client)) = self.get_backend() { client.get_late_refusal_count() } else { 0 }
+    }
+
     /// Executes `command`, waiting at most `timeout`, and returns the resulting status.
     pub fn execute_command(&self, command: Command, timeout: Duration) -> Result<RobotStatus, AgentError> {
         match self.get_backend()? {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
-use cbb_format::{FleetId, Name, SourceDescription};
+use cbb_format::{FleetId, Name, NodeId, PublicKey, SourceDescription};
 use cbb_protocol::robot::NodeContact;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,26 @@ pub struct RobotConfig {
     #[serde(default, skip_serializing_if = "DeferralOptions::is_default")]
     pub deferral: DeferralOptions,
     /// Any nodes of the cluster. Each of them names the replicas of the robot's shard.
+    #[serde(deserialize_with = "read_nodes")]
     pub nodes: Vec<NodeContact>,
+}
+
+/// Refuses unknown keys, because a line that is appended to the file belongs to the last node.
+fn read_nodes<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<NodeContact>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct NodeTable {
+        id: NodeId,
+        address: String,
+        public_keys: Vec<PublicKey>,
+    }
+    let tables = Vec::<NodeTable>::deserialize(deserializer).map_err(|error| {
+        serde::de::Error::custom(format_args!("{error}; a setting belongs above the first table, or in [options]"))
+    })?;
+    Ok(tables
+        .into_iter()
+        .map(|NodeTable { id, address, public_keys }| NodeContact { id, address, public_keys })
+        .collect())
 }
 
 impl RobotConfig {

@@ -94,8 +94,16 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         () = stop => Ok(false),
     };
     progress.finish_and_clear();
-    let totals = replay.totals;
-    let status = match (target.close()?, &robot) {
+    let mut totals = replay.totals;
+    let (is_confirmed, late_refusal_count) = target.close()?;
+    if late_refusal_count > 0 {
+        eprintln!(
+            "error: the agent has refused {late_refusal_count} queued messages, or ended before it answered them"
+        );
+    }
+    totals.recorded_count = totals.recorded_count.saturating_sub(late_refusal_count);
+    totals.refused_count += late_refusal_count;
+    let status = match (is_confirmed, &robot) {
         (_, Some(robot)) => arguments.upload.shut_down(robot).await?,
         (true, None) => ExitStatus::Success,
         (false, None) => {

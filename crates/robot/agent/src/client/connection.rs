@@ -77,6 +77,8 @@ pub struct ClientConnection<T> {
     awaited: Vec<(u64, Option<Response>)>,
     /// The number of events that were lost and not yet reported, for each span of their times.
     dropped_events: Vec<(u64, [i64; 2])>,
+    /// The number of events that were refused or left unanswered after their callers had stopped waiting.
+    late_refusal_count: u64,
     /// The request id of each last retained event that the agent has not confirmed, or `None` if it is lost.
     unconfirmed_retained: BTreeMap<RetainedKey, Option<u64>>,
 
@@ -121,6 +123,7 @@ impl<T: Transport> ClientConnection<T> {
             next_request_id: 0,
             awaited: Vec::new(),
             dropped_events: Vec::new(),
+            late_refusal_count: 0,
             unconfirmed_retained: BTreeMap::new(),
             registration,
             inputs: BTreeSet::new(),
@@ -165,6 +168,11 @@ impl<T: Transport> ClientConnection<T> {
     pub fn is_idle(&self) -> bool {
         self.dropped_events.is_empty()
             && self.unsent.iter().chain(&self.unanswered).all(|request| request.kind.is_automatic())
+    }
+
+    /// Returns how many accepted events the agent has refused, or has left unanswered at its end.
+    pub fn get_late_refusal_count(&self) -> u64 {
+        self.late_refusal_count
     }
 
     pub(super) fn has_unsent_request(&self) -> bool {
@@ -493,6 +501,7 @@ impl<T: Transport> ClientConnection<T> {
         self.splitter = LineSplitter::default();
         for request in std::mem::take(&mut self.unanswered) {
             self.resolve_retained_event(request.id, !matches!(request.kind, RequestKind::Schema(_)));
+            self.late_refusal_count += u64::from(request.kind == RequestKind::Event);
             self.count_lost_request(&request);
         }
         // A buffered watermark must not precede that report.
@@ -566,9 +575,13 @@ impl<T: Transport> ClientConnection<T> {
         }
         match self.awaited.iter_mut().find(|(id, _)| *id == request.id) {
             Some((_, slot)) => *slot = Some(response),
-            // The caller was told that the event is queued, so its refusal is a loss.
-            None if matches!(response, Response::Error { overflow: false, .. }) => self.count_lost_request(request),
-            None => {}
+            None => {
+                self.late_refusal_count += u64::from(is_refused && request.kind == RequestKind::Event);
+                // The caller was told that the event is queued, so its refusal is a loss. The agent declares an overflow.
+                if matches!(response, Response::Error { overflow: false, .. }) {
+                    self.count_lost_request(request);
+                }
+            }
         }
     }
 

@@ -73,13 +73,16 @@ impl ReplayTarget {
         Ok(())
     }
 
-    /// Ends the source. Returns `false` if an agent has not made every event durable within its `stall_timeout`.
-    pub fn close(self) -> Result<bool, AgentError> {
+    /// Ends the source. Returns `false` if an agent has not made every event durable within its `stall_timeout`, and
+    /// the number of events that the agent has refused after their calls had succeeded.
+    pub fn close(self) -> Result<(bool, u64), AgentError> {
         match self.0 {
             Backend::Embedded { source, .. } => source.close(),
-            Backend::Agent { recorder, stall_timeout, .. } => return recorder.close(stall_timeout),
+            Backend::Agent { recorder, stall_timeout, .. } => {
+                return Ok((recorder.close(stall_timeout)?, recorder.get_late_refusal_count()));
+            }
         }
-        Ok(true)
+        Ok((true, 0))
     }
 }
 

@@ -552,3 +552,54 @@ async fn names_the_cause_of_an_invalid_registration_watermark_or_stamp() {
         assert!(response.get(field).is_some_and(|value| value.to_string().contains(cause)), "{request}: {response}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn declares_a_reported_loss_also_if_the_report_is_invalid() {
+    for (fields, is_accepted) in [
+        (r#""command": "report_dropped_events", "event_count": 3, "age_ms": 200.5"#, true),
+        (r#""command": "report_dropped_events", "event_count": -1, "age_ms": 200"#, false),
+        (r#""command": "report_dropped_events", "event_count": 3, "age_ms": "200""#, false),
+        (r#""command": "report_dropped_events", "event_count": 3, "earliest_ns": 9000000000000000000"#, false),
+        (r#""command": "report_drops", "event_count": 3, "age_ms": 200"#, false),
+    ] {
+        let mut machine = Machine::start();
+        machine.run_for(2 * SECOND, &mut []).await;
+        let (mut executor, time) =
+            (RequestExecutor::new(machine.get_robot().clone()), machine.get_time() - 200_000_000);
+        let response = execute_writes(&machine, &mut executor, &[format!("{{{fields}}}\n")]).await;
+        machine.run_for(2 * SECOND, &mut []).await;
+        assert_eq!(
+            (response["error"].is_null(), machine.get_coverage(time)),
+            (is_accepted, Coverage::Lost("stdin".into())),
+            "{fields}"
+        );
+    }
+}
+
+#[test]
+fn refuses_a_setting_that_is_appended_to_the_last_node() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (_guard, path) = (runtime.enter(), Path::new(DIRECTORY).join("robot.toml"));
+    let machine = Machine::enroll(RobotOptions::default());
+    let text = String::from_utf8(machine.disk.read_file(&path).unwrap().to_vec()).unwrap().replace("nodes = []", "");
+    let read_config = |suffix: &str| {
+        let text = format!("{text}[[nodes]]\nid = 1\naddress = \"node:7400\"\npublic_keys = []\n{suffix}");
+        machine.disk.replace_file(&path, text.as_bytes()).unwrap();
+        RobotDirectory::new(&machine.platform, Path::new(DIRECTORY)).read_config()
+    };
+    read_config("").unwrap();
+    assert!(read_config("required_sources = [\"locator\"]").unwrap_err().to_string().contains("required_sources"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn library_counts_the_events_that_are_refused_after_their_calls() {
+    let mut machine = Machine::enroll(RobotOptions { spool_limit_bytes: 256 << 10, ..RobotOptions::default() });
+    machine.start_agent();
+    let mut client = machine.connect_client("replay", SourceRole::Producer);
+    for payload_bytes in [10, 300 << 10] {
+        let id = send_event(&mut client, &Event { payload: &vec![0; payload_bytes], ..create_event("image") }).unwrap();
+        assert!(client.take_response(id).is_none());
+    }
+    machine.run_for(SECOND, &mut [&mut client]).await;
+    assert_eq!(client.get_late_refusal_count(), 1);
+}
