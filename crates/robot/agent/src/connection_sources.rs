@@ -72,6 +72,10 @@ impl ConnectionSources {
         self.registration.is_some()
     }
 
+    pub fn has_session(&self) -> bool {
+        self.registration.as_ref().is_some_and(|registration| registration.session.is_some())
+    }
+
     /// Returns how old an event of the connection can be.
     pub fn get_max_age(&self) -> Duration {
         let max_age_ms = self.registration.as_ref().map(|registration| registration.description.max_age_ms);

@@ -191,6 +191,14 @@ impl RequestExecutor {
         }
     }
 
+    /// Forgets the partial line of a stream that the agent has ended, if the client sends that line again in its
+    /// session. The source's watermark precedes the line, so the next run declares a loss if the client does not.
+    pub fn discard_resumable_line(&mut self) {
+        if self.sources.has_session() {
+            (self.splitter, self.line_arrival) = (LineSplitter::default(), None);
+        }
+    }
+
     /// Returns the process whose exit must be reported with [`RequestExecutor::handle_process_exit`], if any.
     pub(crate) fn get_monitored_peer(&self) -> Option<&Peer> {
         self.peer.as_ref().filter(|_| self.sources.has_unmonitored_input())

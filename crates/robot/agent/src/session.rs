@@ -98,6 +98,9 @@ impl InputSession {
         match chunk {
             Ok(Some((input, arrival))) => self.executor.execute_chunk(input, arrival, output).await,
             Ok(None) | Err(_) => {
+                if self.stream.get_interrupt_time().is_some() {
+                    self.executor.discard_resumable_line();
+                }
                 self.executor.execute_partial_line(output).await;
                 self.has_stream_ended = true;
             }

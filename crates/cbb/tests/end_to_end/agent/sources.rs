@@ -170,3 +170,19 @@ async fn robot_is_unlocated_and_covered_on_every_route_after_its_locator_has_end
         stop_socket_agent(agent).await;
     }
 }
+
+#[tokio::test]
+async fn stopping_agent_leaves_the_partial_line_of_a_session_to_the_next_run() {
+    use std::io::{BufRead, BufReader, Write};
+    let (cluster, start) = (start_cluster_with_cart().await, Timestamp::now());
+    for line in [r#"{"type": "frame", "payload": "wh"#, "{\"type\": \"frame\", \"payload\": \"whole\"}\n"] {
+        let agent = start_socket_agent(&cluster).await;
+        let mut stream = std::os::unix::net::UnixStream::connect(cluster.get_path("agent.sock")).unwrap();
+        writeln!(stream, "{}", json!({"command": "register_source", "name": "camera", "session": "a"})).unwrap();
+        BufReader::new(&stream).read_line(&mut String::new()).unwrap();
+        stream.write_all(line.as_bytes()).unwrap();
+        stop_socket_agent(agent).await;
+    }
+    let answer = run_query(&cluster, &select_since(start)).await;
+    assert_eq!(Vec::from_iter(list_events(&answer).into_iter().map(decode_payload)), [b"whole"]);
+}
