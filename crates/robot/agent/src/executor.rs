@@ -293,6 +293,7 @@ impl RequestExecutor {
             }
             Command::CloseSource {} => {
                 self.sources.close_source();
+                self.backlog_time = None;
                 self.store_sources().await;
             }
             Command::AnnounceExit {} => self.exit_deadline = Some(u64::MAX),

@@ -87,6 +87,10 @@ pub struct ClientConnection<T> {
     inputs: BTreeSet<String>,
     input_timeout_ms: Option<NonZeroU64>,
     schemas: BTreeMap<String, Vec<u8>>,
+    /// The registration and the inputs whose closing request, with this id, is unanswered. A new stream repeats them,
+    /// or that request would close nothing.
+    closing_registration: Option<(u64, Registration)>,
+    closing_inputs: (u64, BTreeSet<String>),
 
     time_format: TimeFormat,
     is_reopened: bool,
@@ -129,6 +133,8 @@ impl<T: Transport> ClientConnection<T> {
             inputs: BTreeSet::new(),
             input_timeout_ms: None,
             schemas: BTreeMap::new(),
+            closing_registration: None,
+            closing_inputs: (0, BTreeSet::new()),
             time_format: TimeFormat::Unknown,
             is_reopened: false,
             registration_error: None,
@@ -274,8 +280,14 @@ impl<T: Transport> ClientConnection<T> {
         match command {
             Command::OpenInput { name } => drop(self.inputs.insert(name.clone())),
             Command::SetInputTimeout { timeout_ms } => self.input_timeout_ms = Some(*timeout_ms),
-            Command::CloseInput {} if !is_old_agent => (self.inputs, self.input_timeout_ms) = (BTreeSet::new(), None),
-            Command::CloseInput {} | Command::CloseSource {} => self.registration = None,
+            Command::CloseInput {} if !is_old_agent => {
+                (self.closing_inputs.0, self.input_timeout_ms) = (id, None);
+                self.closing_inputs.1.append(&mut self.inputs);
+            }
+            Command::CloseInput {} | Command::CloseSource {} => {
+                let earlier_registration = self.closing_registration.take().map(|(_, registration)| registration);
+                self.closing_registration = self.registration.take().or(earlier_registration).map(|it| (id, it));
+            }
             _ => {}
         }
         self.awaited.push((id, None));
@@ -440,14 +452,14 @@ impl<T: Transport> ClientConnection<T> {
     fn start_stream(&mut self) {
         let buffered_count = self.unsent.len();
         (self.is_connected, self.is_draining) = (true, false);
-        match self.registration.clone() {
+        match self.registration.as_ref().or(self.closing_registration.as_ref().map(|(_, it)| it)).cloned() {
             Some(registration) => {
                 let kind = RequestKind::Registration { send_time: self.clock.get_monotonic_time() };
                 self.push_request(&Command::RegisterSource(Box::new(registration.into())), kind, None);
             }
             None => self.time_format = TimeFormat::Unregistered,
         }
-        self.enqueue_inputs(self.inputs.clone(), self.input_timeout_ms);
+        self.enqueue_inputs(&self.inputs | &self.closing_inputs.1, self.input_timeout_ms);
         let now = self.clock.get_monotonic_time().cast_signed();
         for line in Vec::from_iter(self.schemas.values().cloned()) {
             self.push_line(line, RequestKind::Setup, Some([now; 2]));
@@ -569,6 +581,10 @@ impl<T: Transport> ClientConnection<T> {
     fn handle_response(&mut self, request: &Request, response: Response) {
         let is_refused = matches!(response, Response::Error { .. });
         self.resolve_retained_event(request.id, is_refused);
+        self.closing_registration.take_if(|(id, _)| *id == request.id);
+        if self.closing_inputs.0 == request.id {
+            self.closing_inputs.1.clear();
+        }
         self.has_lease |= request.kind.is_automatic() && !is_refused && request.id >= self.lease_request_id;
         if let RequestKind::Registration { send_time } = request.kind {
             return self.handle_registration(send_time, &response);
@@ -613,6 +629,7 @@ impl<T: Transport> ClientConnection<T> {
         buffered.iter().for_each(|request| self.count_lost_request(request));
         buffered.retain(|request| matches!(request.kind, RequestKind::Schema(_)));
         (self.registration, self.inputs, self.schemas) = (None, BTreeSet::new(), BTreeMap::new());
+        (self.closing_registration, self.closing_inputs) = (None, (0, BTreeSet::new()));
         (self.is_connected, self.written_bytes, self.unanswered) = (false, 0, VecDeque::new());
         self.unsent_bytes = buffered.iter().map(|request| request.length).sum();
         self.enqueue_drop_report();

@@ -603,3 +603,24 @@ async fn library_counts_the_events_that_are_refused_after_their_calls() {
     machine.run_for(SECOND, &mut [&mut client]).await;
     assert_eq!(client.get_late_refusal_count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn relay_or_input_that_closes_while_the_agent_restarts_is_not_expected() {
+    for (role, command) in
+        [(SourceRole::Relay, Command::CloseSource {}), (SourceRole::Producer, Command::CloseInput {})]
+    {
+        let mut machine = Machine::start();
+        let mut client = machine.connect_client("can", role);
+        if role == SourceRole::Producer {
+            client.send_command(&Command::OpenInput { name: "bus".into() }).unwrap();
+        }
+        advance_relay(&mut machine, &mut client, None).await;
+        machine.stop_agent().await;
+        let id = client.send_command(&command).unwrap();
+        machine.run_for(SECOND, &mut [&mut client]).await;
+        machine.start_agent();
+        machine.run_for(7 * SECOND, &mut [&mut client]).await;
+        assert!(client.has_response(id));
+        assert_eq!(machine.measure_coverage(&mut [&mut client]).await, Coverage::Covered, "role={role:?}");
+    }
+}
