@@ -34,6 +34,7 @@ mod salvage;
 mod shared;
 mod source;
 mod source_file;
+mod source_list;
 mod source_table;
 mod spool;
 mod time_bounds;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::locators::{LocationField, Locators};
 use crate::lost_spans::LostSpans;
+use crate::source_list::create_source_list;
 use crate::{CLOCK_START_TIME, MAX_EVENT_DELAY, SourceError};
 
 /// How long a run waits for the sessions of the previous run, and for a silent producer. A client's lease is shorter.
@@ -683,7 +684,7 @@ impl SourceTable {
             }));
             sources.sort_by(|left, right| (&left.name, &left.kind).cmp(&(&right.name, &right.kind)));
             sources.dedup();
-            SourceList { sources }
+            create_source_list(sources)
         })
     }
 

@@ -624,3 +624,38 @@ async fn relay_or_input_that_closes_while_the_agent_restarts_is_not_expected() {
         assert_eq!(machine.measure_coverage(&mut [&mut client]).await, Coverage::Covered, "role={role:?}");
     }
 }
+
+fn register_relay(machine: &Machine, name: String, sporadic_topics: Vec<String>) -> cbb_client::Source {
+    let description = cbb_format::SourceDescription { name, timeout_ms: 2000, sporadic_topics, ..Default::default() };
+    let registration = cbb_client::Registration { description, role: SourceRole::Relay, session: None };
+    machine.get_robot().register_source(registration, machine.get_time()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn names_each_lost_source_or_says_that_there_are_further_ones() {
+    for relay_count in [9, 64, 65] {
+        let mut machine = Machine::start();
+        let mut names = Vec::from_iter((0..relay_count).map(|index| format!("relay-{index}")));
+        names.iter().for_each(|name| drop(register_relay(&machine, name.clone(), Vec::new())));
+        names.iter_mut().skip(64).for_each(|name| *name = "(further sources)".into());
+        machine.run_for(3 * SECOND, &mut []).await;
+        assert_eq!(machine.get_robot().get_status().lost_sources, names);
+        let declarations = machine.list_sealed_entries().into_iter().filter(|entry| entry.event_type == "cbb.overflow");
+        assert!(Vec::from_iter(declarations.map(|entry| entry.source)).ends_with(&names), "relay_count={relay_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_list_fits_a_payload_and_says_what_it_omits() {
+    for (relay_count, topic_count, last_text) in [(36, 1024, "(1024 topics)"), (1000, 0, "(further sources)")] {
+        let mut machine = Machine::start();
+        // JSON escapes each of these characters in six bytes.
+        let format_name = |index| format!("{index}{}", "\u{1}".repeat(190));
+        let register = |index| register_relay(&machine, format_name(index), vec!["t".repeat(255); topic_count]);
+        let _relays = Vec::from_iter((0..relay_count).map(register));
+        machine.get_robot().record(&create_event("tick")).unwrap();
+        machine.run_for(SECOND, &mut []).await;
+        let entry = machine.list_sealed_entries().into_iter().rfind(|entry| entry.event_type == "cbb.sources").unwrap();
+        assert!(entry.payload.len() < 2 << 20 && String::from_utf8(entry.payload).unwrap().contains(last_text));
+    }
+}

@@ -4,8 +4,10 @@ use std::ops::RangeInclusive;
 
 use cbb_format::Name;
 
-/// Further sources share the last declaration, so that the failure of many sources takes few entries.
-const MAX_PENDING_COUNT: usize = 8;
+use crate::source_list::FURTHER_SOURCES_NAME;
+
+/// Further sources share one declaration, so that the failure of many sources takes a bounded number of entries.
+pub(super) const MAX_NAMED_SOURCE_COUNT: usize = 64;
 
 /// Events that were refused, lost or late.
 pub(super) struct Loss {
@@ -37,15 +39,17 @@ pub(super) struct LossLog {
 }
 
 impl LossLog {
-    pub fn add_loss(&mut self, loss: Loss) {
+    pub fn add_loss(&mut self, mut loss: Loss) {
         self.refused_event_count = self.refused_event_count.saturating_add(loss.event_count);
-        let index = self.pending.iter().position(|pending| pending.source == loss.source);
-        let Some(pending) = self.pending.get_mut(index.unwrap_or(MAX_PENDING_COUNT - 1)) else {
+        if self.pending.len() >= MAX_NAMED_SOURCE_COUNT
+            && self.pending.iter().all(|pending| pending.source != loss.source)
+        {
+            loss.source = FURTHER_SOURCES_NAME.into();
+        }
+        let Some(pending) = self.pending.iter_mut().find(|pending| pending.source == loss.source) else {
             return self.pending.push(loss);
         };
-        if index.is_some() {
-            pending.contradicted_watermark = pending.contradicted_watermark.or(loss.contradicted_watermark);
-        }
+        pending.contradicted_watermark = pending.contradicted_watermark.or(loss.contradicted_watermark);
         pending.includes_downtime |= loss.includes_downtime;
         pending.event_count = pending.event_count.saturating_add(loss.event_count);
         (pending.start_time, pending.end_time) =

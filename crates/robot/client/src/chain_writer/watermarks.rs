@@ -9,15 +9,13 @@ use cbb_format::system::SystemEvent;
 use cbb_format::{LossOrigin, SourceDescription, SourceList, Watermark};
 
 use super::ChainWriter;
-use super::losses::Loss;
+use super::losses::{Loss, MAX_NAMED_SOURCE_COUNT};
 use super::schemas::SchemaTable;
 use crate::locators::LocationField;
 use crate::source_file::SourceState;
+use crate::source_list::FURTHER_SOURCES_NAME;
 use crate::source_table::{Restart, SourceId, SourceTable};
 use crate::{CLOCK_START_TIME, Event, MAX_EVENT_DELAY};
-
-/// The number of lost sources that the status names.
-const MAX_LISTED_SOURCE_COUNT: usize = 8;
 
 /// Returns `name` as a declaration can state it.
 pub(super) fn format_loss_name(name: &str) -> String {
@@ -283,6 +281,9 @@ impl ChainWriter {
     }
 
     pub fn list_lost_sources(&self) -> Vec<String> {
-        self.sources.iter_lost_names().take(MAX_LISTED_SOURCE_COUNT).map(String::from).collect()
+        let mut names = self.sources.iter_lost_names();
+        let mut listed_names = Vec::from_iter(names.by_ref().take(MAX_NAMED_SOURCE_COUNT).map(String::from));
+        listed_names.extend(names.next().map(|_| FURTHER_SOURCES_NAME.into()));
+        listed_names
     }
 }
