@@ -120,6 +120,14 @@ impl Vehicle {
     }
 }
 
+/// Returns what stays equal while an error is active. Its description, its hint and its level can change.
+fn identify_error(error: &Value) -> String {
+    match &error["errorType"] {
+        Value::Null => error.to_string(),
+        error_type => json!([error_type, error["errorReferences"]]).to_string(),
+    }
+}
+
 impl Alarms {
     fn record_state_changes(&mut self, state: &Value, template: &Event<'_>, sink: &mut MessageSink<'_>) {
         let mut record_change = |event_type, payload: &str, urgent| {
@@ -127,16 +135,26 @@ impl Alarms {
         };
         let is_outdated = std::mem::take(&mut self.is_outdated);
         if let Some(reported_errors) = state["errors"].as_array() {
-            let mut errors = BTreeSet::new();
-            for error in reported_errors {
+            let previous_errors =
+                std::mem::replace(&mut self.errors, reported_errors.iter().map(Value::to_string).collect());
+            // The errors whose text has left the state, by identity. A new text of the same identity continues one.
+            let mut changed_errors = BTreeMap::<_, Vec<_>>::new();
+            for text in previous_errors.difference(&self.errors) {
+                let error: Value = serde_json::from_str(text).unwrap_or_default();
+                changed_errors.entry(identify_error(&error)).or_default().push((text, error["errorLevel"].clone()));
+            }
+            let mut handled_texts = BTreeSet::new();
+            for error in reported_errors.iter().filter(|error| handled_texts.insert(error.to_string())) {
                 let text = error.to_string();
-                if (!self.errors.remove(&text) || is_outdated) && !errors.contains(&text) {
+                let is_continued = previous_errors.contains(&text)
+                    || (changed_errors.get_mut(&identify_error(error)).and_then(Vec::pop))
+                        .is_some_and(|(_, level)| level == error["errorLevel"]);
+                if !is_continued || is_outdated {
                     record_change("vda5050.error", &text, error["errorLevel"] != "WARNING");
                 }
-                errors.insert(text);
             }
-            for text in std::mem::replace(&mut self.errors, errors) {
-                record_change("vda5050.error_cleared", &text, false);
+            for (text, _) in changed_errors.into_values().flatten() {
+                record_change("vda5050.error_cleared", text, false);
             }
         }
         let safety = &state["safetyState"];

@@ -353,3 +353,26 @@ fn cites_no_order_that_can_repeat_one_from_before_the_first_state() {
     assert_eq!(list_lines(&[create_order(0), create_state(1)]), ["order", "state cites=0"]);
     assert_eq!(list_lines(&[other_state, create_order(2), create_state(1)]), ["state", "order", "state cites=1"]);
 }
+
+#[test]
+fn clears_no_error_whose_description_or_level_changes() {
+    let create_error = |level, text| json!({"errorType": "bumper", "errorLevel": level, "errorDescription": text});
+    let states = [
+        vec![create_error("WARNING", "for 1 s")],
+        vec![create_error("WARNING", "for 2 s")],
+        vec![create_error("FATAL", "for 3 s")],
+        vec![create_error("FATAL", "rear"), create_error("FATAL", "for 3 s")],
+        vec![create_error("FATAL", "for 4 s")],
+        vec![],
+    ];
+    let mut lines = list_lines(&states.map(|errors| ("state", json!({"errors": errors}))));
+    lines.retain(|line| line != "state");
+    let expected = [
+        "error cites=0",
+        "error cites=3 urgent",
+        "error cites=5 urgent",
+        "error_cleared cites=7",
+        "error_cleared cites=9",
+    ];
+    assert_eq!(lines, expected);
+}
