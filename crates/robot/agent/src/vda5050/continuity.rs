@@ -17,6 +17,8 @@ use super::{EventSink, MqttMessage};
 
 /// The standard requires a state at least every 30 s.
 const STATE_TIMEOUT_NS: i64 = 35 * SECOND;
+/// The least time from the receipt of a state to that timeout, because a tolerated clock error dates a state back.
+const MIN_RECEIPT_TIMEOUT_NS: i64 = 32 * SECOND + SECOND / 2;
 /// The interval between the declarations of a lasting loss.
 pub(super) const DECLARATION_INTERVAL_NS: i64 = SECOND / 2;
 /// A vehicle that shuts down can still send a state for this long after its `OFFLINE`.
@@ -87,6 +89,9 @@ pub(super) struct Continuity<Time = i64> {
     /// Each state from before this time is recorded or declared lost. `None` while no state is expected.
     #[serde(rename = "state_expected_since")]
     watermark: Option<Time>,
+    /// When the state that last advanced the watermark arrived.
+    #[serde(skip)]
+    state_receipt_time: Option<i64>,
     /// The vehicle has announced that it sends no states.
     is_offline: bool,
     /// It did so during the present subscription, so the bridge has missed no later `ONLINE`.
@@ -164,7 +169,9 @@ impl Continuity {
     /// Applies the state timeout, and returns the watermark. Every message from before `time` has been handled.
     pub fn poll_watermark(&mut self, name: &str, time: i64, sink: &mut dyn EventSink) -> Option<i64> {
         let watermark = self.watermark?;
-        if time - watermark > if self.is_lost { DECLARATION_INTERVAL_NS } else { STATE_TIMEOUT_NS } {
+        let is_overdue = time - watermark > STATE_TIMEOUT_NS
+            && self.state_receipt_time.is_none_or(|receipt_time| time - receipt_time > MIN_RECEIPT_TIMEOUT_NS);
+        if is_overdue || (self.is_lost && time - watermark > DECLARATION_INTERVAL_NS) {
             if !std::mem::replace(&mut self.is_lost, true) {
                 tracing::warn!(
                     name,
@@ -240,6 +247,7 @@ impl Continuity {
             self.can_have_lost_state = true;
             return self.expect_state(origin);
         }
+        self.state_receipt_time = Some(received_at);
         let previous_watermark = self.watermark.unwrap_or(i64::MIN);
         self.can_have_lost_state = succession == Succession::Interrupted;
         self.end_expectation(sink.vehicle, sink.sink);

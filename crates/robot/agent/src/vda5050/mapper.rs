@@ -174,6 +174,8 @@ pub struct MessageMapper {
     /// Stands for the unknown vehicles until a message shows that the broker lets the bridge read about any vehicle.
     first_vehicle: Continuity,
     max_clock_error: Option<Duration>,
+    /// The first topic levels of each observed interface.
+    interfaces: Vec<String>,
     /// The highest watermark that was returned.
     watermark: i64,
 }
@@ -184,7 +186,42 @@ impl MessageMapper {
     pub fn new(start_time: i64, max_clock_error: Option<Duration>) -> Self {
         let mut first_vehicle = Continuity::default();
         first_vehicle.expect_state(start_time);
-        Self { vehicles: BTreeMap::new(), first_vehicle, max_clock_error, watermark: start_time }
+        Self {
+            vehicles: BTreeMap::new(),
+            first_vehicle,
+            max_clock_error,
+            interfaces: Vec::new(),
+            watermark: start_time,
+        }
+    }
+
+    /// Names the interfaces, none of whose levels is then taken for a version.
+    pub fn set_interfaces(&mut self, interfaces: &[String]) {
+        self.interfaces = interfaces.into();
+        // A checkpoint of an earlier release can have the levels after a number of the interface in its names.
+        for interface in interfaces {
+            let topic = format!("{interface}/_/_");
+            let Some((prefix, _)) = split_topic(&topic, 1).filter(|_| interface.split('/').skip(1).any(is_version))
+            else {
+                continue;
+            };
+            let prefix = prefix.trim_end_matches('_');
+            for (name, vehicle) in
+                Vec::from_iter(self.vehicles.extract_if(.., |name, _| !prefix.is_empty() && name.starts_with(prefix)))
+            {
+                let topic = format!("{interface}/{}/_", &name[prefix.len()..]);
+                let name = split_topic(&topic, interface.split('/').count()).map_or(name, |(name, _)| name.into());
+                self.vehicles.insert(name, vehicle);
+            }
+        }
+    }
+
+    /// Returns the number of levels of the longest interface that `topic` is in.
+    fn count_interface_levels(&self, topic: &str) -> usize {
+        let matches = |interface: &&String| {
+            interface.split('/').zip(topic.split('/')).all(|(filter, level)| filter == "+" || filter == level)
+        };
+        self.interfaces.iter().filter(matches).map(|interface| interface.split('/').count()).max().unwrap_or(1)
     }
 
     /// Expects states of `vehicle` from `time` on, unless it is offline.
@@ -251,7 +288,7 @@ impl MessageMapper {
     /// A message that cannot be interpreted is recorded too, as `vda5050.invalid`.
     pub fn map_message(&mut self, message: MqttMessage<'_>, sink: &mut dyn EventSink) -> Result<(), MapError> {
         let MqttMessage { topic, payload, .. } = message;
-        let parts = split_topic(topic);
+        let parts = split_topic(topic, self.count_interface_levels(topic));
         let subject = parts.map(|(vehicle, _)| Name::from(vehicle));
         let source = Some(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]);
         let (subjects, redelivered) = (subject.as_slice(), message.is_retained);
@@ -351,17 +388,21 @@ impl MessageMapper {
     }
 }
 
+fn is_version(level: &str) -> bool {
+    let number = level.trim_start_matches(['v', 'V']);
+    !number.is_empty() && number.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
+}
+
 /// Returns the vehicle and the last level. The vehicle is all levels between that and the version,
 /// or the interface if no level is a version, because sites add and remove levels.
-fn split_topic(topic: &str) -> Option<(&str, &str)> {
+fn split_topic(topic: &str, interface_level_count: usize) -> Option<(&str, &str)> {
     let (prefix, name) = topic.rsplit_once('/').filter(|_| topic.len() <= MAX_TOPIC_BYTES)?;
-    let is_version = |level: &str| {
-        let number = level.trim_start_matches(['v', 'V']);
-        !number.is_empty() && number.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
-    };
     let levels: Vec<&str> = prefix.split('/').collect();
-    let version_index = (1..levels.len().saturating_sub(1)).find(|&index| is_version(levels[index]));
-    let skipped_count = version_index.map_or(if levels.len() > 3 { 2 } else { 1 }, |index| index + 1);
+    // An interface can end with its version.
+    let version_index =
+        ((interface_level_count - 1).max(1)..levels.len().saturating_sub(1)).find(|&index| is_version(levels[index]));
+    let skipped_count = version_index
+        .map_or(interface_level_count + usize::from(levels.len() > interface_level_count + 2), |index| index + 1);
     Some((prefix.splitn(skipped_count + 1, '/').nth(skipped_count)?, name))
 }
 

@@ -18,7 +18,8 @@ use crate::AgentError;
 use crate::connection_sources::describe_source;
 
 /// The standard sets no interval for these topics, so only a later `headerId` reveals a lost message.
-const SPORADIC_TOPICS: [&str; 5] = ["connection", "factsheet", "instantActions", "order", "visualization"];
+const SPORADIC_TOPICS: [&str; 7] =
+    ["connection", "factsheet", "instantActions", "order", "responses", "visualization", "zoneSet"];
 /// The most that the uncertainty of true time adds to a message's age. A long outage of the cluster must not make
 /// every message late.
 const MAX_CLOCK_MARGIN_NS: i64 = 50_000_000;

@@ -58,6 +58,7 @@ impl Bridge {
         let start_time = read_clock();
         let (source, robot) = BridgeSource::open(&options.robot_directory, start_time, options.max_clock_error)?;
         let mut state = PersistentMapper::open(&options.robot_directory, start_time, options.max_clock_error);
+        state.mapper.set_interfaces(&options.interfaces);
         options.vehicles.iter().for_each(|vehicle| state.mapper.expect_vehicle(vehicle, start_time));
         Ok((Self { options, source, state }, robot))
     }

@@ -12,7 +12,8 @@ use serde_json::Value;
 use super::MqttMessage;
 
 /// The topics whose `timestamp` is that of the message's creation. A last will has the time of its connection.
-pub(super) const STAMPED_TOPICS: [&str; 4] = ["state", "visualization", "order", "instantActions"];
+pub(super) const STAMPED_TOPICS: [&str; 6] =
+    ["state", "visualization", "order", "instantActions", "zoneSet", "responses"];
 /// An event whose interval is longer makes that interval incomplete.
 pub(super) const MAX_DELAY_NS: i64 = cbb_client::MAX_EVENT_DELAY.as_nanos() as i64;
 /// The part of a tolerated lag that an event states. The rest of [`MAX_DELAY_NS`] is left for the record call.

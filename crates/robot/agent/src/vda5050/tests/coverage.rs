@@ -4,7 +4,7 @@ use super::*;
 
 const MILLISECOND: i64 = SECOND / 1000;
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(2);
-const STAMPED_TOPICS: [&str; 4] = ["state", "visualization", "order", "instantActions"];
+const STAMPED_TOPICS: [&str; 6] = ["state", "visualization", "order", "instantActions", "zoneSet", "responses"];
 
 fn create_message(header_id: u32, stamp_ms: i64) -> Value {
     let timestamp = jiff::Timestamp::from_millisecond(CLOCK_OFFSET / MILLISECOND + stamp_ms).unwrap();
@@ -326,4 +326,11 @@ fn retained_offline_ends_a_vehicle_only_if_it_follows_the_last_state() {
             assert_eq!(fixture.list_lost_names(99).len(), usize::from(is_lost), "stamp_ms={stamp_ms:?}");
         }
     }
+}
+
+#[test]
+fn tolerated_clock_error_does_not_shorten_the_state_timeout() {
+    let mut fixture = Fixture::with_clock_error(Some(Duration::from_secs(15)));
+    fixture.send_at(20_100, "7/state", &create_message(0, 8100));
+    assert_eq!((fixture.list_lost_names(51), fixture.list_lost_names(53)), (vec![], vec![("acme/7".into(), 8)]));
 }

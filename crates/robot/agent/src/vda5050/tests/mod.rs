@@ -376,3 +376,22 @@ fn clears_no_error_whose_description_or_level_changes() {
     ];
     assert_eq!(lines, expected);
 }
+
+#[test]
+fn takes_no_level_of_the_interface_for_the_version() {
+    for (interface, topic) in [
+        ("germany/1100/uagv", "germany/1100/uagv/v2/acme/7/state"),
+        ("germany/+/uagv", "germany/1100/uagv/v2/acme/7/state"),
+        ("germany/1100/uagv", "germany/1100/uagv/acme/7/state"),
+        ("uagv/v2", "uagv/v2/acme/7/state"),
+    ] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.mapper.set_interfaces(&["vda5050".into(), interface.into()]);
+        fixture.send_message(topic, "{}", false);
+        assert_eq!(fixture.output.subjects, ["acme/7"], "{interface}");
+    }
+    let mut mapper = MessageMapper::new(0, None);
+    mapper.restore_continuity("uagv/v2/acme/7", Default::default(), Default::default());
+    mapper.set_interfaces(&["germany/1100/uagv".into()]);
+    assert_eq!(Vec::from_iter(mapper.list_continuities().map(|(name, ..)| name)), ["acme/7"]);
+}
