@@ -41,6 +41,7 @@ impl StreamMonitor {
         let weak_monitor = Arc::downgrade(&monitor);
         std::thread::Builder::new().name("cbb-input".into()).spawn(move || {
             while weak_monitor.upgrade().map(|monitor| monitor.take_samples()).is_some() {
+                crate::stamps::add_clock_sample();
                 std::thread::sleep(SAMPLE_INTERVAL);
             }
         })?;

@@ -186,3 +186,19 @@ async fn stopping_agent_leaves_the_partial_line_of_a_session_to_the_next_run() {
     let answer = run_query(&cluster, &select_since(start)).await;
     assert_eq!(Vec::from_iter(list_events(&answer).into_iter().map(decode_payload)), [b"whole"]);
 }
+
+#[tokio::test]
+async fn stamp_is_not_widened_by_the_time_until_the_agent_executes_it() {
+    let cluster = start_cluster_with_cart().await;
+    let spawn_time = Recorder::read_clock();
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.send_request(json!({"command": "register_source", "name": "planner", "max_age_ms": 50_000})).await;
+    let (time, stamp) = (Recorder::read_clock(), Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap());
+    // A tenth of this age exceeds the tolerance by 0.2 s.
+    let (age_ns, tolerance_ns) = (time - spawn_time + 10_000_000_000, (time - spawn_time) / 10 + 800_000_000);
+    tokio::time::sleep(Duration::from_nanos(age_ns)).await;
+    let response =
+        agent.send_request(json!({"command": "advance_watermark", "time_ns": stamp.as_nanos() as u64})).await;
+    assert!(response["watermark_ns"].as_u64().unwrap() + tolerance_ns >= time, "time={time}: {response}");
+    agent.finish().await;
+}
