@@ -2,7 +2,7 @@
 
 use cbb_causality::{EntryKind, EntryTime, EventDelay, SettledTimes, Window, list_window_sources};
 use cbb_format::system::SystemEvent;
-use cbb_format::{FindingKind, LossOrigin, NANOSECONDS_PER_SECOND, SourceDescription, SourceList};
+use cbb_format::{FindingKind, LossOrigin, NANOSECONDS_PER_SECOND, SourceDescription, SourceList, SourceTimeBasis};
 
 use crate::chain::{Branch, Position};
 use crate::{DecodedRobot, FindingRecord, format_time};
@@ -46,7 +46,8 @@ pub(crate) fn get_lost_source<'a>(robot: &'a DecodedRobot, branch: &Branch, inde
 }
 
 /// Returns the bounds on the time at which the event at `index` of `branch` happened, before any undeclared
-/// transit to its source. An event does not name its listed source, so it has the longest transit of all of them.
+/// transit to its source. An event need not name its listed source, so it has the longest transit of all of them.
+/// If a relay states no bound, only the events that name a producer have one.
 pub(crate) fn get_origin_time(robot: &DecodedRobot, branch: &Branch, index: usize) -> EntryTime {
     let is_in_force =
         |list: &(usize, &SourceList)| list.0 < index && branch.entries[list.0].boot == branch.entries[index].boot;
@@ -59,7 +60,18 @@ pub(crate) fn get_origin_time(robot: &DecodedRobot, branch: &Branch, index: usiz
     let sources = own_list.or_else(inherited_list).map_or(&[][..], |list| &list.sources);
     let transit_ms = sources.iter().filter_map(|source| source.max_transit_ms).max();
     let stated_ns = i64::try_from(transit_ms.unwrap_or(0)).unwrap_or(i64::MAX).saturating_mul(1_000_000);
-    branch.get_bounded_event_time(index).add_delay(EventDelay { stated_ns, is_bounded: true })
+    let entry = robot.get_entry(branch.locations[index]);
+    let is_producer_of_entry = |source: &SourceDescription| {
+        let suffix = entry.source().strip_prefix(&source.name);
+        source.time_basis != SourceTimeBasis::Receipt && suffix.is_some_and(|it| it.is_empty() || it.starts_with(' '))
+    };
+    // A description without a timeout stands for a source that is not connected.
+    let has_unbounded_transit = |source: &SourceDescription| {
+        source.time_basis == SourceTimeBasis::Receipt && source.max_transit_ms.is_none() && source.timeout_ms > 0
+    };
+    let is_bounded = !sources.iter().any(has_unbounded_transit)
+        || (!entry.header().flags.observed && sources.iter().any(is_producer_of_entry));
+    branch.get_bounded_event_time(index).add_delay(EventDelay { stated_ns, is_bounded })
 }
 
 /// Returns a finding for each source whose loss, as the entries at `indexes` of `trunk` declare it, contradicts a

@@ -398,10 +398,14 @@ fn instance_number_does_not_keep_a_replaced_value_in_force() {
 
 #[test]
 fn event_is_earlier_by_time_only_beyond_the_stated_transit() {
-    for (max_transit_ms, expected) in [(500, RelationKind::EarlierByTime), (4500, RelationKind::Unknown)] {
+    for (max_transit_ms, expected) in
+        [(Some(500), RelationKind::EarlierByTime), (Some(4500), RelationKind::Unknown), (None, RelationKind::Unknown)]
+    {
         let mut robots = ["bridge", "cart"].map(Robot::start);
-        let max_transit_ms = Some(max_transit_ms);
-        robots[0].record_source_list(1, vec![SourceDescription { max_transit_ms, ..SourceDescription::default() }]);
+        robots[0].record_source_list(
+            1,
+            vec![SourceDescription { max_transit_ms, timeout_ms: 2000, ..SourceDescription::default() }],
+        );
         for (robot, time_ms) in robots.iter_mut().zip([13_000, 11_000]) {
             robot.anchor(at(9000));
             robot.record(at(time_ms), Input::new("stop"));
