@@ -209,6 +209,11 @@ impl Recorder {
         python.detach(|| recorder.advance_watermark(time_ns.max(0).cast_unsigned())).map_err(convert_error)
     }
 
+    fn withdraw_transit_bound(&self, python: Python<'_>) -> PyResult<()> {
+        let recorder = self.get_recorder()?;
+        python.detach(|| recorder.withdraw_transit_bound()).map_err(convert_error)
+    }
+
     #[pyo3(signature = (timeout = DEFAULT_TIMEOUT_SECONDS))]
     fn close_source(&self, python: Python<'_>, timeout: f64) -> PyResult<()> {
         self.execute_command(python, Command::CloseSource {}, timeout).map(drop)

@@ -230,8 +230,9 @@ sys.exit(recorder_node.main())
         ([], 2, 4500),
         (["--max-clock-error=10"], 10, 20_500),
         (["--max-clock-error=none"], 1e9, None),
+        ([], -600, None),
     ],
-    ids=["default", "other-bound", "no-bound"],
+    ids=["default", "other-bound", "no-bound", "far-ahead"],
 )
 def test_clock_within_the_bound_is_covered(
     fleet: Fleet, node: Any, options: list[str], lag_seconds: float, max_transit_ms: int | None

@@ -81,6 +81,9 @@ class Recorder:
     def advance_watermark(self, time_ns: int) -> None:
         """State that this relay has recorded or reported each of its events before `time_ns`."""
 
+    def withdraw_transit_bound(self) -> None:
+        """Remove this relay's `max_transit`, before an event for which that bound does not hold."""
+
     def close_source(self, timeout: float = 30.0) -> None:
         """End this relay on purpose, so that the agent no longer expects it."""
 

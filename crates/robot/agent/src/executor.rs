@@ -296,6 +296,9 @@ impl RequestExecutor {
                 self.backlog_time = None;
                 self.store_sources().await;
             }
+            Command::WithdrawTransitBound {} => {
+                self.sources.get_or_register_stream(None, arrival.earliest).withdraw_transit_bound()
+            }
             Command::AnnounceExit {} => self.exit_deadline = Some(u64::MAX),
             Command::Flush {} if self.sources.can_exit_with_flush() => {
                 self.robot.flush().await?;
@@ -434,6 +437,7 @@ pub(crate) async fn execute_robot_command(robot: &Robot, command: Command) -> Re
         | Command::AdvanceWatermark { .. }
         | Command::CloseSource {}
         | Command::AnnounceExit {}
+        | Command::WithdrawTransitBound {}
         | Command::OpenInput { .. }
         | Command::SetInputTimeout { .. }
         | Command::CloseInput {} => {}

@@ -123,6 +123,8 @@ pub enum Command {
     },
     /// Ends this connection's source on purpose, so that it is no longer expected.
     CloseSource {},
+    /// Removes the `max_transit_ms` of this connection's source, before an event for which that bound does not hold.
+    WithdrawTransitBound {},
     /// States that this connection is about to end on purpose. Unlike [`Command::CloseSource`], it leaves a relay expected.
     AnnounceExit {},
     /// Stops expecting a source that is missing.

@@ -255,6 +255,14 @@ impl Recorder {
         Ok(())
     }
 
+    /// Removes this relay's `max_transit_ms`, before an event for which that bound does not hold. It never blocks.
+    pub fn withdraw_transit_bound(&self) -> Result<(), AgentError> {
+        match self.execute_command(Command::WithdrawTransitBound {}, Duration::ZERO) {
+            Err(AgentError::Timeout(_)) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
     /// Whether a registration of this recorder has ended a span in which a source of its name was missing.
     pub fn is_reopened(&self) -> bool {
         matches!(self.get_backend(), Ok(Backend::Agent(client)) if client.is_reopened())

@@ -355,6 +355,9 @@ impl SourceTable {
             |source: &Source| registration.session.is_some() && source.registration.session == registration.session;
         if let Some(&id) = self.list_ids(|source| is_awaited(source) && has_session(source)).first() {
             self.set_state(id, state);
+            if registration.description.max_transit_ms.is_none() {
+                self.withdraw_transit_bound(id);
+            }
             return Ok((id, false));
         }
         let is_relay = |source: &Source| source.registration.role != SourceRole::Producer;

@@ -1,9 +1,11 @@
 """The recording node's subscriptions to one topic."""
 
+import contextlib
 import dataclasses
 import functools
 import heapq
 import math
+import time
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import Any, NamedTuple
 
@@ -121,6 +123,7 @@ class TopicReader:
         self._executor_samples: list[_Sample] = []
         self._deliveries: dict[Hashable, _Delivery] = {}
         self._logged_senders: set[str] = set()
+        self._has_withdrawn_transit_bound = False
         self._continuity = ContinuityChecker(
             self._report_loss, context.discovery, options.is_periodic
         )
@@ -264,8 +267,23 @@ class TopicReader:
         late_sender = None
         if timing.exceeds_clock_error:
             late_sender = self._report_late_sender(endpoint, timing.latest_time - source_time)
+        lead = sample.info["source_timestamp"] / 1e9 - time.time()
+        if max_clock_error is not None and lead > max_clock_error:
+            self._withdraw_transit_bound(lead)
         self._last_message_time = timing.earliest_time
         return Message(timing, sample.payload, publisher_id, is_latched, late_sender)
+
+    def _withdraw_transit_bound(self, lead: float) -> None:
+        """A clock that is ahead by `lead` seconds hides a delay of that length."""
+        if not self._has_withdrawn_transit_bound:
+            self._has_withdrawn_transit_bound = True
+            self._node.get_logger().warning(
+                f"a timestamp of topic={self._topic} is {lead:.1f} s in the future, so answers "
+                "state no max_transit_ms; synchronize that host's clock or raise --max-clock-error"
+            )
+            # An earlier agent refuses the command.
+            with contextlib.suppress(CbbError):
+                self._context.recorder.withdraw_transit_bound()
 
     def _report_late_sender(self, endpoint: Any, age: float) -> str:
         """Return a name for the publisher of a late message, and log its first one."""

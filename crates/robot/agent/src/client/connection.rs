@@ -280,6 +280,9 @@ impl<T: Transport> ClientConnection<T> {
         match command {
             Command::OpenInput { name } => drop(self.inputs.insert(name.clone())),
             Command::SetInputTimeout { timeout_ms } => self.input_timeout_ms = Some(*timeout_ms),
+            Command::WithdrawTransitBound {} => {
+                self.registration.iter_mut().for_each(|registration| registration.description.max_transit_ms = None);
+            }
             Command::CloseInput {} if !is_old_agent => {
                 (self.closing_inputs.0, self.input_timeout_ms) = (id, None);
                 self.closing_inputs.1.append(&mut self.inputs);
