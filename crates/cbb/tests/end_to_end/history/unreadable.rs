@@ -15,7 +15,9 @@ async fn lost_object_costs_only_its_own_events() {
         }
     })
     .await;
-    close_window(&cluster, Timestamp::now(), &robots).await;
+    // The time between the lost object and the cart's next run stays unavailable.
+    record_with(&cluster, "cart", "", &[]).await;
+    close_window(&cluster, Timestamp::now(), &["door"]).await;
     let start = Timestamp::now();
     for robot in robots {
         record_with(&cluster, robot, "", &[json!({"type": "stop"})]).await;
