@@ -83,16 +83,16 @@ pub fn check_coverage(context: AuditContext, listings: &Listings, coverage: &Cov
         if is_elsewhere && (is_selected || !is_covered) {
             report(Check::FalseElsewhere, "it is elsewhere, and also selected or not covered".into());
         }
-        let is_unavailable =
-            plan.scenario.run.allow_unavailable && spans.iter().any(|span| span.reason == "replicas_unavailable");
-        if !is_window_reliable || is_unavailable {
+        let is_unavailable = spans.iter().any(|span| span.reason == "replicas_unavailable");
+        if !is_window_reliable || (is_unavailable && plan.scenario.run.allow_unavailable) {
             continue;
         }
         if is_elsewhere && visit.is_none_or(|visit| visit == Visit::Reported) {
             let lines = Vec::from_iter(robot.track.iter_lines(selection.site_index, selection.window_ns.clone()));
             report(Check::FalseElsewhere, format!("it is elsewhere, but its true path is {lines:.2?}"));
         } else if let Some((sequence, count)) = events.lost.filter(|_| events.is_provably_selected) {
-            report(Check::LostEvent, format!("{count} acknowledged events are missing, from sequence {sequence}"));
+            let check = if is_unavailable { Check::UnreadableEvent } else { Check::LostEvent };
+            report(check, format!("{count} acknowledged events are missing, from sequence {sequence}"));
         } else if let Some(sequence) =
             events.first_unnamed.filter(|_| events.is_provably_selected || events.is_selected && is_covered)
         {

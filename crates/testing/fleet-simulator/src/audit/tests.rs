@@ -227,6 +227,16 @@ fn missing_events_need_an_incomplete_row_whose_span_contains_them() {
 }
 
 #[test]
+fn event_of_unavailable_replicas_is_unreadable_and_not_lost() {
+    let mut fixture = Fixture::new();
+    let audit = |fixture: &Fixture| list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1])));
+    fixture.set_incomplete(2, 0);
+    assert_eq!(audit(&fixture), [Check::LostEvent, Check::FalseIncompleteness]);
+    fixture.coverage.incomplete.values_mut().flatten().for_each(|span| span.reason = "replicas_unavailable".into());
+    assert_eq!(audit(&fixture), [Check::FalseIncompleteness, Check::UnreadableEvent]);
+}
+
+#[test]
 fn slow_anchor_delays_the_required_coverage() {
     let mut fixture = Fixture::new();
     fixture.set_incomplete(0, 11);

@@ -13,7 +13,7 @@ const MAX_LISTED_PER_CHECK: u64 = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Check {
-    /// An acknowledged event is not in an answer that selects it.
+    /// An acknowledged event is not in an answer that selects it, although its replicas answered.
     LostEvent,
     /// An answer has an event that no robot recorded, has one twice, or is a search and has one that does not match.
     UnknownEvent,
@@ -41,6 +41,8 @@ pub enum Check {
     Stalled,
     /// A node exited by itself or exceeded a limit of the scenario.
     NodeFailure,
+    /// The audit could not read an acknowledged event, and so does not know whether the cluster has it.
+    UnreadableEvent,
 }
 
 /// One broken rule.

@@ -3,9 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_api::query::ExportRequest;
+use cbb_api::{ApiError, Client};
 use cbb_evidence::Threads;
 use cbb_retrieval::fetch_bundle;
 use futures::{StreamExt, stream};
@@ -29,6 +31,8 @@ const WINDOW_PAYLOAD_BYTES: u64 = 256 << 20;
 const CORES_PER_WINDOW: usize = 4;
 /// Most partitions that receive the truth of one site.
 const MAX_AUDITORS_PER_SITE: usize = 8;
+/// How long the export of one window is repeated while the cluster refuses it for overload.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Returns the partitions that audit a site, in proportion to its size.
 fn list_auditors(plan: &Plan, site_index: usize, partition_count: usize) -> Vec<usize> {
@@ -104,11 +108,23 @@ fn list_site_selections(world: &World, site_index: usize) -> Vec<Selection> {
     selections
 }
 
+/// Exports `request`, and waits out refusals for overload, which the other partitions' audits can cause.
+async fn fetch_admitted_bundle(client: &Client, request: &ExportRequest) -> Result<Bytes, ApiError> {
+    let deadline = tokio::time::Instant::now() + OVERLOAD_TIMEOUT;
+    loop {
+        let result = fetch_bundle(client, request).await;
+        match result.as_ref().err().and_then(ApiError::get_retry_delay) {
+            Some(delay) if tokio::time::Instant::now() < deadline => tokio::time::sleep(delay).await,
+            _ => return result,
+        }
+    }
+}
+
 async fn audit_selection(world: Arc<World>, selection: Selection, endpoint_index: usize) -> AuditResult {
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
     let request = ExportRequest::new(selection.to_request(&world.plan));
-    match fetch_bundle(&client, &request).await {
+    match fetch_admitted_bundle(&client, &request).await {
         Ok(bundle) => {
             let audit = move || {
                 let context =

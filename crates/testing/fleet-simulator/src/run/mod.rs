@@ -156,10 +156,11 @@ pub async fn run_scenario(
         audit.merge(audit_findings(&world, &mut totals.finding_counts).await?);
         let (saved_count, audited_count) = (measurements.saved_event_count, measurements.audit.audited_event_count);
         if audited_count < saved_count {
-            // The events of a query that failed were not looked for.
-            let has_failed_query = measurements.audit.violation_counts.contains_key(&Check::FailedQuery);
+            let has_unread_events = [Check::FailedQuery, Check::UnreadableEvent]
+                .iter()
+                .any(|check| measurements.audit.violation_counts.contains_key(check));
             audit.add_violation(
-                if has_failed_query { Check::FailedQuery } else { Check::LostEvent },
+                if has_unread_events { Check::UnreadableEvent } else { Check::LostEvent },
                 format_args!("the audit found {audited_count} of {saved_count} acknowledged events"),
             );
         }
