@@ -62,6 +62,8 @@ impl Block {
             && self.summary.last.boot == next.summary.first.boot
             // A reordering is detected between blocks.
             && can_precede(&self.summary.last, &next.summary.first)
+            // A block has the receipt of its last record, by which streams skip it and retention ages it.
+            && self.summary.received_at <= next.summary.received_at
             && ![self, next].iter().any(|block| block.summary.flags.intersects(SummaryFlags::EXPIRED))
             && self.records.len() + next.records.len() <= MAX_BLOCK_RECORDS
             && self.length + next.length <= MAX_BLOCK_BYTES

@@ -28,6 +28,24 @@ async fn repair_joins_no_records_whose_receipts_span_more_than_the_age_of_a_log(
 }
 
 #[tokio::test(start_paused = true)]
+async fn block_is_not_received_before_any_of_its_records() {
+    for priority in [Priority::Bulk, Priority::Live] {
+        let (store, chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 4));
+        // The first two records are backlog, which has arrived after its successors.
+        let records = chain.build_records(1).into_iter().zip([10, 11, 0, 1]).map(|(record, seconds)| {
+            let received_at = chain.time + seconds * cbb_format::NANOSECONDS_PER_SECOND;
+            let summary = cbb_format::Summary { received_at, ..record.get_summary().clone() };
+            record.replace_summary(summary)
+        });
+        store.insert(records.collect(), priority).await.unwrap();
+        let min_receipt = chain.time + 10 * cbb_format::NANOSECONDS_PER_SECOND;
+        let is_recent = move |block: &cbb_format::Summary| block.received_at >= min_receipt;
+        let blocks = store.find_blocks(&chain.stream, SequenceRange::ALL, is_recent).await.unwrap();
+        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.range.sequences)), [SequenceRange::new(0, 1)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn coalesces_ranges_when_a_hole_is_filled() {
     let (store, chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 30));
     insert_one(&store, chain.build_record(20, 29), Priority::Live).await;
