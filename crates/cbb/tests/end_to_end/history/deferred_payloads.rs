@@ -113,6 +113,21 @@ async fn capture_names_what_a_crash_has_lost_and_reaches_a_robot_that_connects_l
 }
 
 #[tokio::test]
+async fn capture_reaches_a_robot_that_has_uploaded_no_entry_of_the_window() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "--offline --defer-type camera --defer-for 1h", &create_events("camera")).await;
+    let selection = format!("--site plant --robot cart --from {start} --to {}", Timestamp::now());
+    let output = cluster.run(&format!("capture {selection} --timeout 0 --format json")).await;
+    assert_eq!(list_spans(&output.stdout), [""; 0]);
+
+    let agent = RunningAgent::start(&cluster, "cart", "--defer-for 1h");
+    let count_payloads =
+        async || list_payloads(&run_query(&cluster, &selection).await["events"]).into_iter().flatten().count();
+    wait_until("the robot has uploaded", async || (count_payloads().await == EVENT_COUNT as usize).then_some(())).await;
+    agent.finish().await;
+}
+
+#[tokio::test]
 async fn salvage_uploads_the_payloads_that_an_offline_robot_has_pinned() {
     use base64::prelude::{BASE64_STANDARD, Engine};
     let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());

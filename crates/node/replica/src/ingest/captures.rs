@@ -148,7 +148,6 @@ impl Captures {
         }
         let call_node = |(node, robots)| {
             let timeout = if self.node.control.is_node_live(node) { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT };
-            // The request is queued at once, so it also reaches a node whose reply is not awaited.
             self.node.mesh.call(node, &Capture { window, robots }, timeout)
         };
         let mut calls = FuturesUnordered::from_iter(robots_by_node.into_iter().map(call_node));
@@ -159,6 +158,8 @@ impl Captures {
         {
             replies.extend(result.into_iter().flatten());
         }
+        // Dropping a call would cancel its request, which the node must store for a robot that connects later.
+        self.node.tasks.spawn(calls.for_each(async |_| ()));
         replies
     }
 }
