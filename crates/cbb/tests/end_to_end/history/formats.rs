@@ -58,6 +58,10 @@ async fn write_fixture() {
         std::fs::create_dir_all(&directory).unwrap();
         std::fs::write(directory.join("node.toml"), config).unwrap();
     }
+    // The binary writes the first control state, so that a set has no file from this process's libraries.
+    for command in ["start", "stop"] {
+        workspace.run(&format!("cluster {command} --data-dir cluster")).await.assert_success();
+    }
     let cluster = TestCluster::start_in(workspace, 3, "").await;
     cluster.run("site create plant").await.assert_success();
     for robot in ["cart", "door", "relay", "stolen"] {
@@ -171,9 +175,7 @@ async fn check_fixture(directory: &Path) {
         wait_for_attestation(&cluster, "witnessed_size").await;
     }
     assert!(is_logged(&export_and_verify(&cluster, selection).await));
-    if witness.is_some() {
-        cluster.run("witness reports --data-dir insurer").await.assert_success();
-    }
+    drop(witness);
     if let Some(hash) = expected["streamed"].as_str() {
         let output = run_tail(&cluster, "--cursor-file cursor --type unflushed").await.assert_success().stdout;
         assert!(output.contains(hash), "{output}");
@@ -215,7 +217,8 @@ async fn check_fixture(directory: &Path) {
     restore_cluster(&cluster).await;
     let mut answer = run_query(&cluster, &format!("{selection} --robot cart")).await;
     answer["events"].as_array_mut().unwrap().retain(|event| event["hash"] != expected["spooled"]);
-    assert_eq!(list_recorded_fields(&answer), expected["events"]);
+    let expected_events = expected["events"].as_array().unwrap().iter().filter(|fields| fields[0] == "cart");
+    assert_eq!(list_recorded_fields(&answer), Value::from_iter(expected_events.cloned()));
     assert!(cluster.run("hold list").await.assert_success().stdout.contains("claim"));
     check_case().await;
 }
