@@ -64,7 +64,9 @@ pub async fn run_backup(arguments: BackupArguments, context: &CommandContext) ->
     cbb_api::write_secret_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
     print_line(format!("Saved {}. The file holds private keys.", describe_backup(&backup)))?;
     if !backup.is_confirmed {
-        eprintln!("The control plane has no majority, so the latest changes may be missing.");
+        eprintln!(
+            "The control plane has no majority or cannot read its archive, so the latest changes may be missing."
+        );
     }
     for name in &backup.unreachable_nodes {
         eprintln!("Node {name:?} did not answer, so a restore would give it a new key.");

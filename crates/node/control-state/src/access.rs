@@ -173,6 +173,16 @@ pub enum AccessCommand {
     ReplaceAuthority(ApiAuthority),
     /// Adds an authority that a restore has lost, before those that exclude more removed nodes. Idempotent.
     RecoverAuthority(ApiAuthority),
+    /// Repeats the revocation of a token in another history, and revokes what its user has issued here since `time`.
+    /// It has no effect on a token that is already revoked.
+    RecoverRevocation { digest: Hash, time: i64 },
+    /// Revokes the tokens that the user `issuer` has created since `time`, and those that their users have created.
+    RevokeIssuedTokens { issuer: String, time: i64 },
+}
+
+/// Returns the user name of a request that the key of the node `node_name` authenticates.
+pub fn format_node_principal(node_name: &str) -> String {
+    format!("node:{node_name}")
 }
 
 /// The tables of tokens and audit heads.
@@ -196,6 +206,14 @@ impl Access {
             AccessCommand::CreateTokens { tokens, time } => self.create_tokens(tokens, time),
             AccessCommand::RevokeToken { digest, time } => {
                 self.get_token_mut(digest)?.revoked_at.get_or_insert(time);
+                Ok(())
+            }
+            AccessCommand::RecoverRevocation { digest, time } => {
+                self.revoke_with_issued_tokens(vec![(digest, time)]);
+                Ok(())
+            }
+            AccessCommand::RevokeIssuedTokens { issuer, time } => {
+                self.revoke_with_issued_tokens(self.iter_issued_tokens(&issuer, time).collect());
                 Ok(())
             }
             AccessCommand::UseToken { digest, public_key } => {
@@ -231,6 +249,25 @@ impl Access {
                     self.audit_heads.insert(head.chain, head);
                 }
                 Ok(())
+            }
+        }
+    }
+
+    /// Iterates over the digest and the creation time of each unrevoked token that `issuer` has created since `time`.
+    pub(crate) fn iter_issued_tokens(&self, issuer: &str, time: i64) -> impl Iterator<Item = (Hash, i64)> {
+        let tokens = self.tokens.values().filter(move |token| token.created_by == issuer && token.created_at >= time);
+        tokens.filter(|token| token.revoked_at.is_none()).map(|token| (token.digest, token.created_at))
+    }
+
+    /// Applies each of `revocations`, which are digests with times. A token records only the name of its creator, so this
+    /// also revokes what another token of the same name has issued since then.
+    fn revoke_with_issued_tokens(&mut self, mut revocations: Vec<(Hash, i64)>) {
+        while let Some((digest, time)) = revocations.pop() {
+            let Some(token) = self.tokens.get_mut(&digest).filter(|token| token.revoked_at.is_none()) else { continue };
+            Arc::make_mut(token).revoked_at = Some(time);
+            if matches!(token.grant, Grant::Api { role, .. } if role.has_permission(Permission::ManageRobots)) {
+                let issuer = token.name.clone();
+                revocations.extend(self.iter_issued_tokens(&issuer, time));
             }
         }
     }

@@ -241,9 +241,13 @@ impl Command {
             Self::Hold(_) | Self::Trigger(crate::TriggerCommand::Create(_)) => true,
             Self::Case(command) => command.changes_hold(),
             Self::Retention(command) => !matches!(command, RetentionCommand::RecordExpiry(_)),
-            Self::Access(command) => {
-                matches!(command, AccessCommand::RevokeToken { .. } | AccessCommand::UseToken { .. })
-            }
+            Self::Access(command) => matches!(
+                command,
+                AccessCommand::RevokeToken { .. }
+                    | AccessCommand::UseToken { .. }
+                    | AccessCommand::RecoverRevocation { .. }
+                    | AccessCommand::RevokeIssuedTokens { .. }
+            ),
             Self::Lineage(command) => matches!(command, crate::LineageCommand::AcceptGap { .. }),
             _ => self.changes_registry(),
         }

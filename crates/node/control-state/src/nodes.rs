@@ -86,6 +86,11 @@ impl Node {
         self.former_keys.iter().chain([&self.key]).chain(&self.next_key)
     }
 
+    /// Whether `public_key` no longer authenticates the node.
+    pub fn has_revoked_key(&self, public_key: PublicKey) -> bool {
+        self.status == NodeStatus::Removed || self.former_keys.iter().any(|key| key.public_key == public_key)
+    }
+
     /// Whether the node is active and has the placement labels of `site`.
     pub fn can_store(&self, site: &Site) -> bool {
         self.status == NodeStatus::Active

@@ -13,7 +13,7 @@ use cbb_api::access::Role;
 use cbb_api::nodes::JOIN_PATH;
 use cbb_api::robots::ENROLLMENT_PATH;
 use cbb_api::window::format_time;
-use cbb_control_state::{AccessToken, ControlState, Grant};
+use cbb_control_state::{AccessToken, ControlState, Grant, format_node_principal};
 use cbb_format::PublicKey;
 use cbb_server::credentials::{TokenSecret, format_token_id, verify_node_credential};
 use cbb_server::revocations::Credential;
@@ -38,10 +38,26 @@ fn get_credential(headers: &HeaderMap) -> Result<&str, HttpError> {
     }
 }
 
-/// Refuses `credential` if this node or a peer that it reaches knows of its revocation.
+/// Refuses `credential` if this node, a peer that it reaches or the archive knows of its revocation.
 async fn check_revocation(state: &AppState, credential: Credential) -> Result<(), HttpError> {
+    state.node.wait_for_archived_revocations().await;
     let revocation = state.node.revocations.fetch_revocation(credential).await;
     revocation.map(build_refusal).map_or(Ok(()), Err)
+}
+
+/// Fails unless a revocation of `credential` would be known. Call it before disclosing a private key, which cannot be
+/// taken back. A login has no `credential`.
+pub(crate) async fn confirm_credential(state: &AppState, credential: Option<Credential>) -> Result<(), HttpError> {
+    state.get_confirmed_state().await?;
+    if !state.node.control.confirm_lineage().await {
+        return Err(HttpError::unavailable(
+            "no node has read the archive since a majority started, so a rollback can have undone a revocation",
+        ));
+    }
+    match credential {
+        Some(credential) => check_revocation(state, credential).await,
+        None => Ok(()),
+    }
 }
 
 /// Returns the token of `credential` if it is known, unexpired and not revoked.
@@ -97,7 +113,7 @@ async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Identi
         let credential = Credential::NodeKey(signer.id, signer.key.public_key);
         check_revocation(state, credential).await?;
         let principal = Principal {
-            name: format!("node:{}", signer.name),
+            name: format_node_principal(&signer.name),
             credential: Some(credential),
             role: Role::Administrator,
             sites: Default::default(),

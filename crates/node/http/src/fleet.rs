@@ -10,11 +10,12 @@ use cbb_control_state::{AccessCommand, Command};
 use cbb_server::bootstrap::{build_new_node, list_endpoints};
 use cbb_server::build_trust_root;
 use cbb_server::identity::list_seeds;
+use cbb_server::revocations::Credential;
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::authentication::OneUseToken;
+use crate::authentication::{OneUseToken, confirm_credential};
 use crate::{AppState, HttpError, Json, Principal};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
@@ -59,18 +60,21 @@ async fn join_node(
     let JoinRequest { description, public_key, signature } = request;
     let registry = state.get_confirmed_state().await?;
     let is_key_proven = public_key.verify(&description.build_join_message(), &signature);
-    let is_member = registry.nodes.get_by_name(&description.name).is_some_and(|node| {
+    let member = registry.nodes.get_by_name(&description.name).filter(|node| {
         (node.key.public_key, &node.address, &node.api_address)
             == (public_key, &description.address, &description.api_address)
             && (&node.failure_domain, &node.labels) == (&description.failure_domain, &description.labels)
     });
-    match token.find_spending_key(&registry) {
-        Some(key) if key == public_key && is_key_proven && is_member => {}
-        Some(_) => return token.refuse_reuse(&state, JOIN_PATH).await,
-        None if !is_key_proven => {
+    match (token.find_spending_key(&registry), member) {
+        // The response has the key of the certificate authority.
+        (Some(key), Some(member)) if key == public_key && is_key_proven => {
+            confirm_credential(&state, Some(Credential::NodeKey(member.id, public_key))).await?;
+        }
+        (Some(_), _) => return token.refuse_reuse(&state, JOIN_PATH).await,
+        (None, _) if !is_key_proven => {
             return Err(HttpError::invalid_input("`signature` does not verify with `public_key`"));
         }
-        None => {
+        (None, _) => {
             let command = Command::Atomic(vec![
                 Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key }),
                 Command::JoinNode(build_new_node(&description, public_key, state.get_confirmed_time().await?)?),

@@ -122,6 +122,7 @@ async fn change_membership(
     state.propose_audited(&principal, action, None, &change, command).await?;
     if status == NodeStatus::Removed {
         replace_authority(&state).await?;
+        state.node.archive_revocation().await;
     }
     Ok(Json(()))
 }
@@ -207,5 +208,9 @@ async fn rotate_node_key(
     state.record_audit(&principal, "node.rotate_key", None, &rotation).await?;
     let new_key = key_rotation::rotate_key(&state.node, target, rotation.old_key).await;
     let describe = |cause| CommandError::Conflict(format!("node {} cannot rotate its key: {cause}", rotation.node));
-    Ok(Json(new_key.map_err(describe)?))
+    let new_key = new_key.map_err(describe)?;
+    if state.get_confirmed_state().await.is_ok() {
+        state.node.archive_revocation().await;
+    }
+    Ok(Json(new_key))
 }

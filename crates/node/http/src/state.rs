@@ -143,6 +143,13 @@ impl AppState {
         })
     }
 
+    /// Fails if this node has learned of a revocation of the credential of `principal`.
+    pub(crate) fn check_known_revocation(&self, principal: &Principal) -> Result<(), HttpError> {
+        let revocation =
+            principal.credential.and_then(|credential| self.node.revocations.find_known_revocation(credential));
+        revocation.map_or(Ok(()), |revocation| Err(HttpError::new(cbb_api::ErrorCode::Unauthenticated, revocation)))
+    }
+
     /// Durably appends an act of `principal` to the audit log. Call it after
     /// authorization and before the act, and refuse the act if it fails.
     pub async fn record_audit(
@@ -153,11 +160,7 @@ impl AppState {
         details: &(impl Serialize + Sync),
     ) -> Result<(), HttpError> {
         // The request's body, or the confirmation of the state, may have come after a revocation.
-        let control_state = self.node.control.get_state();
-        if let Some(revocation) = principal.credential.and_then(|credential| credential.find_revocation(&control_state))
-        {
-            return Err(HttpError::new(cbb_api::ErrorCode::Unauthenticated, revocation));
-        }
+        self.check_known_revocation(principal)?;
         let act = AuditedAction {
             user: principal.name.clone(),
             role: principal.role.as_str().to_owned(),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use axum::extract::State;
 use cbb_api::access::{
     CallerInfo, CreateApiToken, CreateEnrollmentTokens, CreateJoinToken, CreatedToken, CreatedTokens,
-    MAX_TOKEN_LIFETIME_SECONDS, Permission, RevokeToken, TokenInfo, TokenList,
+    MAX_TOKEN_LIFETIME_SECONDS, Permission, RevokeToken, Role, TokenInfo, TokenList,
 };
 use cbb_api::window::format_time;
 use cbb_control_state::{AccessCommand, AccessToken, Command, Grant};
@@ -105,6 +105,8 @@ async fn create_tokens(
         let command = Command::Access(AccessCommand::CreateTokens { tokens: tokens.to_vec(), time });
         state.propose_audited_actions(principal, "token.create", actions, command).await?;
     }
+    // A revocation that was committed meanwhile has missed the new tokens, so their secrets stay undisclosed.
+    state.check_known_revocation(principal)?;
     let registry = state.node.control.get_state();
     let created = secrets.iter().zip(&tokens).map(|(secret, token)| CreatedToken {
         id: format_token_id(&token.digest),
@@ -209,6 +211,9 @@ async fn revoke_token(
     let command = Command::Access(AccessCommand::RevokeToken { digest: token.digest, time });
     let actions = repeat_at_sites(&revoked.sites, &revoked)?;
     state.propose_audited_actions(&principal, "token.revoke", actions, command).await?;
+    if matches!(token.grant, Grant::Api { role: Role::Administrator, .. }) {
+        state.node.archive_revocation().await;
+    }
     if !state.node.revocations.wait_for_majority(Credential::Token(token.digest)).await {
         return Err(HttpError::unavailable("the revocation is committed, but most voters have not applied it yet"));
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cbb_api::window::format_time;
-use cbb_control_state::{ControlState, NodeStatus};
+use cbb_control_state::ControlState;
 use cbb_format::{Hash, NodeId, PublicKey};
 use cbb_platform::{Platform, WorkClass};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ pub(crate) struct RevocationRecord {
     pub(crate) leader_seen_at: Option<i64>,
     /// For how long the node has run without a leader since then. It needs no wall clock.
     pub(crate) isolated_run_time: Duration,
-    /// The revocations that peers have reported and the node's control state lacks.
+    /// The revocations that peers or the archive have reported and the node's control state lacks.
     pub(crate) reported: Vec<(Credential, String)>,
     /// A time that had certainly passed, so that a token which had expired stays so if the clock is set back.
     pub(crate) passed_time: Option<i64>,
@@ -73,8 +73,7 @@ impl Credential {
             }
             Self::NodeKey(id, public_key) => {
                 let node = state.nodes.get(id)?;
-                let is_replaced = node.former_keys.iter().any(|key| key.public_key == public_key);
-                (is_replaced || node.status == NodeStatus::Removed)
+                node.has_revoked_key(public_key)
                     .then(|| format!("node {} has been removed, or has replaced this key", node.name))
             }
         }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_consensus::Control;
+use cbb_control_state::ControlState;
 use cbb_format::Hash;
 use cbb_platform::{Clock, Platform, TaskGroup};
 use cbb_protocol::{Mesh, Rpc, TrafficClass};
@@ -84,7 +85,7 @@ pub struct RevocationCheck {
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
     /// When [`MAJORITY_TIMEOUT`] last expired, unless a majority has answered since.
     outage_seen_at: Mutex<Option<Instant>>,
-    /// The revocations that peers have reported, which hold even if those peers become unreachable.
+    /// The revocations that peers or the archive have reported, which hold even if those become unreachable.
     reported: Mutex<BTreeMap<Credential, String>>,
 }
 
@@ -212,7 +213,24 @@ impl RevocationCheck {
             .then(|| contact.get_run_time().max(Duration::from_nanos(elapsed_ns as u64)))
     }
 
-    fn find_known_revocation(&self, credential: Credential) -> Option<String> {
+    /// Refuses from now on the credentials of this node's state that `archived` has revoked.
+    pub(crate) fn add_revocations(&self, archived: &ControlState) {
+        let state = self.control.get_state();
+        let tokens = state.access.tokens.values().filter(|token| token.revoked_at.is_none());
+        let members = state.list_revoked_members(archived).into_iter();
+        let credentials = (tokens.map(|token| Credential::Token(token.digest)))
+            .chain(members.map(|node| Credential::NodeKey(node.id, node.key.public_key)));
+        let revocations =
+            credentials.filter_map(|credential| Some((credential, credential.find_revocation(archived)?)));
+        let revocations = Vec::from_iter(revocations);
+        if !revocations.is_empty() {
+            self.reported.lock().extend(revocations);
+            drop(self.request_save());
+        }
+    }
+
+    /// Returns the revocation of `credential` that this node knows without asking a peer.
+    pub fn find_known_revocation(&self, credential: Credential) -> Option<String> {
         credential.find_revocation(&self.control.get_state()).or_else(|| self.reported.lock().get(&credential).cloned())
     }
 

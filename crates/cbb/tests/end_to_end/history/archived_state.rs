@@ -1,6 +1,7 @@
 //! The control state and the audit log after a restore or a rollback.
 
 mod gaps;
+mod revocations;
 
 use super::formats::copy_files;
 use super::*;

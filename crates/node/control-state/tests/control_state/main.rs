@@ -3,6 +3,7 @@
 mod commands;
 mod fixtures;
 mod lineage;
+mod lost_revocations;
 mod placement;
 mod replay;
 mod retention;

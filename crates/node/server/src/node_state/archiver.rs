@@ -33,6 +33,8 @@ pub(crate) struct StateArchiver {
     pub markers: MarkerWriter,
     /// Whether this node has finished with the states that its disk had before a restore.
     pub has_recovered_superseded_states: AtomicBool,
+    /// Whether this node has tried to read the revocations in the archive since its start.
+    pub(crate) has_attempted_revocation_read: tokio::sync::watch::Sender<bool>,
 }
 
 impl StateArchiver {

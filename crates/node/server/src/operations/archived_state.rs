@@ -11,7 +11,7 @@ use cbb_control_state::{Command, ControlState};
 use cbb_platform::WorkClass;
 use cbb_storage::{DamageKind, DamageReport};
 
-use super::lineage::{check_archive, describe_outage};
+use super::lineage::{MARKER_TIMEOUT, check_archive, describe_outage};
 use super::state_copies::{ArchivedState, FORMAT_VERSION, KEPT_COPY_COUNT, PREFIX};
 use crate::Node;
 
@@ -35,6 +35,20 @@ pub(crate) async fn archive_state(node: &Node, min_version: u64) -> Result<usize
         probe::check_same_archive(node, objects).await?;
     }
     write_copy(node, min_version).await
+}
+
+impl Node {
+    /// Waits briefly until the archive has a copy of this node's state, which has revoked an administrator's credential.
+    /// An open gap does not refuse those credentials, and a marker does not name them.
+    pub async fn archive_revocation(self: &Arc<Self>) {
+        let (node, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        // A cancelled write could leave a damaged copy.
+        self.tasks.spawn(async move { drop(sender.send(write_copy(&node, node.control.get_state().version).await)) });
+        match tokio::time::timeout(MARKER_TIMEOUT, receiver).await {
+            Ok(Ok(Ok(_))) => {}
+            result => tracing::info!(?result, "the archive has no copy of a revocation yet"),
+        }
+    }
 }
 
 /// Returns once the archive has an intact copy of at least `min_version`, with the bytes that this call wrote for it.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cbb_archive::{ArchiveError, EncryptedObjects};
-use cbb_consensus::{open_position, seal_position};
+use cbb_consensus::{ControlError, open_position, seal_position};
 use cbb_control_state::{Command, ControlState, EraMark, GapCause, LineageCommand, Position};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,6 +17,8 @@ use crate::Node;
 const PREFIX: &str = "positions";
 /// How many markers behind a bucket's delete markers are read.
 const DELETED_MARKER_COUNT: usize = 4;
+/// Keeps this node's proposals far below the limit of its queue.
+const COMMANDS_PER_BATCH: usize = 1024;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A follower leaves the check of an era to the leader for this long.
 const FOLLOWER_DELAY: Duration = Duration::from_secs(2);
@@ -24,13 +26,13 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same, while the archive has never worked.
 const FIRST_LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the response to a change waits for its marker.
-const MARKER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const MARKER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time between two markers that only show recording.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// For how long scheduled retention waits for the robots to reconnect after a start without an archive.
 const ROBOT_REPORT_PERIOD: Duration = Duration::from_secs(10);
 
-pub(super) fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {
+pub(super) fn describe_outage(error: ControlError) -> ArchiveError {
     ArchiveError::ControlState(error.to_string())
 }
 
@@ -70,7 +72,9 @@ async fn compare_archive(node: &Node, objects: &EncryptedObjects) -> Result<Vec<
         if let (Some(copy), _) = read_latest_copy(objects, &copies).await?
             && (has_later_copy() || !control.get_state().contains_mark(&copy.state.get_head()))
         {
+            node.revocations.add_revocations(&copy.state);
             control.report_position(copy.state.get_position(), GapCause::Archive).await.map_err(describe_outage)?;
+            apply_lost_protections(node, &copy.state).await?;
             withhold_lost_expiries(node, &copy.state).await?;
         }
         if control.get_state().find_open_gap().is_none() && has_later_copy() {
@@ -79,6 +83,23 @@ async fn compare_archive(node: &Node, objects: &EncryptedObjects) -> Result<Vec<
     }
     node.history.state_archiver.markers.has_compared.store(true, Ordering::Relaxed);
     Ok(markers)
+}
+
+/// Commits the revocations and holds that only the history of `lost` has.
+async fn apply_lost_protections(node: &Node, lost: &ControlState) -> Result<(), ArchiveError> {
+    let state = node.control.get_state();
+    if state.contains_history(lost) {
+        return Ok(());
+    }
+    for commands in state.list_protection_commands(lost).chunks(COMMANDS_PER_BATCH) {
+        for result in node.control.propose_all(commands.to_vec()).await {
+            match result {
+                Err(ControlError::Refused(error)) => tracing::debug!(%error, "an archived change awaits an import"),
+                result => drop(result.map_err(describe_outage)?),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// While a gap is open, makes reads withhold the payloads that the history of `lost` has expired.

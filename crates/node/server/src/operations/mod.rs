@@ -1,5 +1,6 @@
 //! What operators do to nodes: health checks, key rotation, backup and restore.
 
+mod archived_revocations;
 pub(crate) mod archived_state;
 pub mod backup;
 pub mod health;
@@ -25,6 +26,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     removal::start(node);
     archived_state::start(node);
     lineage::start(node);
+    node.tasks.spawn(archived_revocations::load_revocations(Arc::downgrade(node)));
     if node.history.archive.is_shared() {
         node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));
     }

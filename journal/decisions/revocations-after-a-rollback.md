@@ -1,0 +1,29 @@
+# Revocations after a rollback
+
+## Problem
+
+A rollback revives the credentials that were revoked in the lost period. An open gap refuses earlier tokens, but not those of administrators, so a
+[revoked administrator](../bugs/access/rollback-revived-administrator.md) had full access. The same held for every role before the gap was detected,
+and for the key of a removed node.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse every earlier token in an open gap, and recover with a node's key | It does nothing before the detection, or against a removed node's key. Every documented recovery would need a shell on a node. Rejected |
+| Commit the archived revocations at the check of the era | Chosen for tokens, robots' keys and holds. Alone it leaves the time before a leader exists, and a node that is cut off. A removal cannot be committed while the node has shards |
+| Each starting node reads the archive itself | Chosen for tokens and node keys. It needs no leader, and reuses the list of revocations that peers have reported |
+| Refuse all tokens until the archive has been read | An outage of the archive after a power loss would stop every investigation. Only the routes that disclose private keys are refused |
+| Put the revoked digests in each marker | It changes a released format that robots store too. Revoking an administrator writes a whole copy of the state instead |
+| Record the issuing token's digest in each token | It changes a released type. The creator's name and the creation time select the same tokens, and at worst also those of a namesake |
+
+The cascade runs in the state machine, and only at the first application of a revocation. A list of tokens that the proposer computes would miss one
+that is created meanwhile, and a repeated cascade would revoke the tokens of a successor with the same name.
+
+If the lost history has replaced or removed the key of every member, none is refused, since no credential might be left.
+
+## What remains
+
+Without an archive, or while it is unreachable, the cluster cannot tell a revoked administrator's token from the valid one. It can then read events
+and change the registry, and without an archive it can take a backup. Requiring a node's key for that backup was considered, and gains nothing while the
+same token can accept the gap. The tokens that it creates end with the import, and the audit log has its other acts.
