@@ -7,6 +7,7 @@ mod commands;
 mod context;
 mod destination;
 mod exit;
+mod file_owner;
 mod help;
 mod input;
 mod logging;

@@ -103,6 +103,7 @@ async fn restore_node(arguments: &RestoreArguments, context: &CommandContext) ->
     let bytes = std::fs::read(&arguments.file)
         .map_err(|error| BadInput::new(format!("cannot read {}: {error}", arguments.file.display())))?;
     let mut backup = Backup::decode(&bytes)?;
+    crate::file_owner::switch_to_owner([&*config.data_directory].into_iter().chain(config.identity_file.parent()))?;
     for path in backup.update_from_archive(&platform, &config).await? {
         eprintln!("The control state {path} in the archive is damaged, so an earlier one is used.");
     }

@@ -1,5 +1,6 @@
 //! Backup, and restore after the loss of every node.
 
+mod file_owner;
 mod import;
 mod later_changes;
 mod node_keys;
