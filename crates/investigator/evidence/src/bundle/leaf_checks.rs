@@ -188,6 +188,13 @@ impl Answer {
         }
     }
 
+    /// Iterates over the leaves of `proofs` that end in another branch than the evidence has.
+    pub fn iter_contradicted_leaves<'a>(&'a self, proofs: &'a LogProofs) -> impl Iterator<Item = &'a RangeLeaf> {
+        proofs.iter_leaves().filter(|leaf| {
+            self.table.find_robot(&ChainId(leaf.chain)).is_some_and(|index| is_contradicted(&self.robots[index], leaf))
+        })
+    }
+
     /// Fails if a leaf of `proofs` contradicts the evidence. It checks no inclusion and no signature.
     pub fn check_leaves(&self, proofs: &LogProofs) -> Result<(), VerifyError> {
         proofs.iter_leaves().try_for_each(|leaf| {
@@ -215,26 +222,32 @@ fn has_seal_in(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {
 fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError> {
     let (chain, name) = (ChainId(leaf.chain), &robot.record.name);
     let (first, last) = (leaf.first_sequence, leaf.last_sequence);
-    let branches = || robot.branches.iter().filter(|branch| branch.chain == chain);
-    let seals = || robot.list_standalone_seals().map(|seal| &seal.body).filter(|seal| seal.chain == chain);
     if !has_entry_of(robot, leaf) && !has_seal_in(robot, leaf) {
         return Err(VerifyError::LogMismatch(format!(
             "a proof is for entries {first} to {last} of robot {name:?}, which the bundle lacks"
         )));
     }
+    let is_forked = robot.record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
+    if !is_forked && is_contradicted(robot, leaf) {
+        return Err(VerifyError::LogMismatch(format!(
+            "entry {last} of robot {name:?} was logged with another hash, so its history was rewritten"
+        )));
+    }
+    Ok(())
+}
+
+/// Returns whether `robot` has a sealed entry at the end of `leaf`, and none with the leaf's hash.
+fn is_contradicted(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {
+    let (chain, last) = (ChainId(leaf.chain), leaf.last_sequence);
+    let branches = || robot.branches.iter().filter(|branch| branch.chain == chain);
+    let seals = || robot.list_standalone_seals().map(|seal| &seal.body).filter(|seal| seal.chain == chain);
     let at_end = || branches().filter_map(|branch| Some(branch.get_hash(branch.search(last)?, &robot.segments)));
     // A salvaged tail or a revoked copy can have other entries at sealed sequences, without a fork.
     let has_entry = branches().any(|branch| branch.class == StreamClass::Sealed && branch.search(last).is_some())
         || seals().any(|seal| seal.sequence == last);
     let is_equal = at_end().any(|hash| hash.0 == leaf.last_hash)
         || seals().any(|seal| (seal.sequence, seal.hash.0) == (last, leaf.last_hash));
-    let is_forked = robot.record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
-    if has_entry && !is_equal && !is_forked && leaf.class == 0 {
-        return Err(VerifyError::LogMismatch(format!(
-            "entry {last} of robot {name:?} was logged with another hash, so its history was rewritten"
-        )));
-    }
-    Ok(())
+    has_entry && !is_equal && leaf.class == 0
 }
 
 /// A run with the leaves that match it.

@@ -21,6 +21,7 @@ use crate::export::alignment::{omit_entries, prove_evidence};
 use crate::export::early_proofs::EarlyProofs;
 use crate::export::proof_source::ProofSource;
 use crate::export::seal_proofs::SealProofs;
+use crate::export::stranded_branches::report_stranded_branches;
 use crate::{PartIssuer, QueryError, QueryResult, ScopedEngine};
 
 /// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
@@ -133,6 +134,15 @@ impl ScopedEngine {
                 attempt(session, ProofSource { outage_deadline, ..log.clone() })
             };
             let (result, evidence) = self.run_attempts(start_attempt).await?;
+            if evidence.warning.is_some() && !was_cut_off.load(Ordering::Relaxed) {
+                Box::pin(report_stranded_branches(
+                    &self.0.cluster,
+                    transparency,
+                    result.get_answer(),
+                    &evidence.proofs,
+                ))
+                .await;
+            }
             if evidence.is_log_behind && evidence.is_retryable && Instant::now() < deadline {
                 drop(result);
                 tokio::time::sleep(LOG_RETRY_DELAY).await;

@@ -8,4 +8,5 @@ pub(crate) mod parts;
 mod proof_source;
 mod scope_filter;
 pub(crate) mod seal_proofs;
+mod stranded_branches;
 mod tickets;
