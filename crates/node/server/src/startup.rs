@@ -64,7 +64,7 @@ impl Node {
             SingleCopyFile::open(platform.clone(), single_copy_path, identity.membership.fleet).await;
 
         let data_directory = &config.data_directory;
-        let disk_since = crate::import::claim_disk(&platform, data_directory, id).await;
+        let disk_since = crate::import::claim_disk(&platform, &config, id).await;
         let store = Store::open(platform.clone(), config.storage.to_options(data_directory, config.memory_mib)).await?;
         let (history, cluster) = crate::history::start_history(&platform, &config, &control, &store)
             .map_err(|error| NodeConfigError::for_key("archive", error))?;

@@ -212,3 +212,36 @@ async fn abandoned_import_of_lost_replicas_becomes_a_finding() {
     );
     cluster.run(&command).await.assert_error(2, "is pending");
 }
+
+#[tokio::test]
+async fn earlier_image_beside_a_lost_replica_starts_an_import_and_a_restart_does_not() {
+    for is_rolled_back in [true, false] {
+        let cluster = TestCluster::start().await;
+        enroll_robot(&cluster, "cart").await;
+        let (directory, image) = (cluster.nodes.get_node_data_directory(1), cluster.get_path("image"));
+        cluster.nodes.stop_node(1).await.unwrap();
+        crate::robot_faults::copy_directory(directory, &image);
+        cluster.nodes.start_node(1).await.unwrap();
+        cluster.nodes.wait_until_ready().await.unwrap();
+        cluster.nodes.stop_node(0).await.unwrap();
+        run_agent(&cluster, "cart", "", &json!({"type": "brake"}).to_string()).await.assert_success();
+        for index in [1, 2] {
+            cluster.nodes.kill_node(index).await.unwrap();
+        }
+        if is_rolled_back {
+            std::fs::remove_dir_all(directory).unwrap();
+            std::fs::rename(image, directory).unwrap();
+        }
+        futures::future::try_join_all((0..2).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+        let declare_lost = async || (cluster.run("node declare-lost node-3").await.status == 0).then_some(());
+        wait_until("the node is declared lost", declare_lost).await;
+        let awaits_disks = async || cluster.run("status").await.stdout.contains("awaits the disks of node-2, node-3");
+        if is_rolled_back {
+            wait_until("an import is pending", async || awaits_disks().await.then_some(())).await;
+            cluster.run("node import cluster/node-3/data").await.assert_success();
+        }
+        let has_event = async || (list_field(&query_site(&cluster).await["events"], "type") == ["brake"]).then_some(());
+        wait_until("the event is served", has_event).await;
+        assert!(!awaits_disks().await);
+    }
+}

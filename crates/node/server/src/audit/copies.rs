@@ -53,8 +53,15 @@ impl Rpc for ReadChain {
 
 /// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
 /// its writer, then nodes of other failure domains by rendezvous hashing. Among those, nodes with the
-/// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off. Draining nodes come last.
-pub(crate) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
+/// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off. Draining nodes follow, and lost ones come last.
+pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
+    let mut members = rank_members(state, chain, writer);
+    members.sort_by_key(|node| state.nodes.is_gone(*node));
+    members
+}
+
+/// As [`rank_holders`], but a lost node keeps its rank, as it did in release 0.1.0.
+pub(crate) fn rank_members(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
     let writer_domain = state.nodes.get(writer).map(|node| &node.failure_domain);
     let writer_labels = state.nodes.get(writer).map(|node| &node.labels);
     let mut members: Vec<_> = state.nodes.iter_members().collect();
@@ -307,5 +314,32 @@ impl Copies {
         // A copy as long as `head` that does not contain it was rewritten with a node's key.
         let is_longer_prefix = (best.0.head.entry_count..head.entry_count).contains(&verified.head.entry_count);
         if is_longer_prefix || verified.contains_head(head) { (verified, bytes) } else { best }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_control_state::{Command, Fleet, NewNode};
+    use cbb_format::{FleetId, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn lost_members_hold_no_chain_while_enough_others_remain() {
+        let mut state = ControlState::new(Fleet { name: "fleet".into(), id: FleetId([0; _]), secret_seed: [0; 32] });
+        for index in 1..=5 {
+            let (name, public_key) = (format!("node-{index}"), SigningKey::from_seed([index; 32]).get_public_key());
+            let (address, api_address, failure_domain) = (name.clone(), name.clone(), name.clone());
+            let node =
+                NewNode { name, address, api_address, public_key, failure_domain, labels: Default::default(), time: 0 };
+            state.apply(Command::AddNode(node)).unwrap();
+        }
+        let (chain, writer) = (Hash::ZERO, NodeId(1));
+        let mut expected = rank_holders(&state, chain, writer);
+        for &node in &expected[..2] {
+            state.apply(Command::SetNodeStatus { node, status: NodeStatus::Lost, time: 0, actor: "a".into() }).unwrap();
+        }
+        expected.rotate_left(2);
+        assert_eq!(rank_holders(&state, chain, writer), expected);
     }
 }

@@ -35,7 +35,7 @@ pub(crate) use archived::ArchivedLengths;
 use attestation::Attester;
 pub use chain::AuditedAction;
 use copies::Copies;
-pub(crate) use copies::{parse_chain_file_name, rank_holders};
+pub(crate) use copies::{parse_chain_file_name, rank_members};
 use handover::Handover;
 pub(crate) use handover::count_sole_copies;
 pub use listing::AuditQuery;

@@ -9,9 +9,12 @@ use std::time::Duration;
 use cbb_control_state::{Command, ControlState, DiskOwner, ImportCommand};
 use cbb_format::NodeId;
 use cbb_platform::{Platform, WorkClass};
+use futures::FutureExt;
 
+use super::disk_generation::{advance_generation, advance_generations, is_disk_rolled_back};
 use crate::Node;
-use crate::audit::{AUDIT_DIRECTORY_NAME, rank_holders};
+use crate::audit::{AUDIT_DIRECTORY_NAME, rank_members};
+use crate::config::NodeConfig;
 
 const FILE_NAME: &str = "owner.json";
 /// In release 0.1.0, two peers observed each node, and each peer listed its observed nodes in this file.
@@ -29,7 +32,7 @@ pub(super) async fn read_disk_owner(platform: &Platform, data_directory: &Path) 
 /// Returns the only node of `state` that can have listed `observed_nodes` in release 0.1.0.
 fn find_observer(state: &ControlState, observed_nodes: &BTreeSet<NodeId>) -> Option<NodeId> {
     let is_observer = |observer: NodeId, node: NodeId| {
-        let replica_nodes = rank_holders(state, cbb_crypto::sha256(&[&node.0.to_le_bytes()]), node);
+        let replica_nodes = rank_members(state, cbb_crypto::sha256(&[&node.0.to_le_bytes()]), node);
         replica_nodes.into_iter().filter(|holder| *holder != node).take(OBSERVER_COUNT).any(|holder| holder == observer)
     };
     let members = || state.nodes.iter_members().map(|node| node.id);
@@ -58,17 +61,37 @@ pub(super) async fn infer_disk_owner(
     Some(DiskOwner { node, since: 0 })
 }
 
-/// Records that `node` uses `data_directory`, and returns since when, or 0 if that is unknown. Call it before the store is
-/// opened.
-pub(crate) async fn claim_disk(platform: &Platform, data_directory: &Path, node: NodeId) -> i64 {
-    if let Some(owner) = read_disk_owner(platform, data_directory).await.filter(|owner| owner.node == node) {
-        return owner.since;
+/// Records that `node` uses the data directory of `config`, and returns since when, or 0 if that is unknown. An earlier
+/// image of the directory counts as a new disk, since it lacks what the node has acknowledged later. Call this before the
+/// store is opened.
+pub(crate) async fn claim_disk(platform: &Platform, config: &NodeConfig, node: NodeId) -> i64 {
+    let known_owner = read_disk_owner(platform, &config.data_directory).await.filter(|owner| owner.node == node);
+    let since = match known_owner {
+        Some(owner) if !is_disk_rolled_back(platform, config, owner).await => owner.since,
+        _ => write_new_owner(platform, &config.data_directory, node, known_owner).await,
+    };
+    if let Err(error) = advance_generation(platform, config, DiskOwner { node, since }).await {
+        tracing::warn!(%error, "cannot record the generation of data_directory, so its rollback may not be detected");
+    }
+    since
+}
+
+/// Returns the `since` of the new owner. `rolled_back` is the owner that an earlier image of the directory has.
+async fn write_new_owner(
+    platform: &Platform,
+    data_directory: &Path,
+    node: NodeId,
+    rolled_back: Option<DiskOwner>,
+) -> i64 {
+    if rolled_back.is_some() {
+        tracing::warn!("data_directory is an earlier image, so it counts as a new disk");
     }
     let (file_system, directory) = (platform.file_system.clone(), data_directory.to_owned());
     let now = platform.clock.get_wall_time();
     let write = move || -> io::Result<i64> {
         let has_store = file_system.list_directory(&directory.join("store")).is_ok_and(|names| !names.is_empty());
-        let owner = DiskOwner { node, since: if has_store { 0 } else { now } };
+        let since = rolled_back.map_or(if has_store { 0 } else { now }, |owner| now.max(owner.since + 1));
+        let owner = DiskOwner { node, since };
         file_system.create_directories(&directory)?;
         file_system.replace_file(&directory.join(FILE_NAME), &serde_json::to_vec(&owner)?)?;
         Ok(owner.since)
@@ -94,11 +117,12 @@ async fn report_disk_state(node: &Node, owner: DiskOwner) -> Result<bool, cbb_co
     node.control.propose(Command::Import(command)).await.map(|_| false)
 }
 
-/// Tells the control state when the node has a new disk, and when that has been refilled.
+/// Tells the control state when the node has a new disk, and when that has been refilled. Also advances its generation.
 pub(crate) async fn report_own_disk(node: Weak<Node>) -> Option<()> {
     let (platform, directory) =
         node.upgrade().map(|node| (node.platform.clone(), node.config.data_directory.clone()))?;
     let owner = read_disk_owner(&platform, &directory).await?;
+    node.upgrade()?.tasks.spawn(advance_generations(node.clone(), owner).map(drop));
     while !report_disk_state(&*node.upgrade()?, owner).await.unwrap_or(false) {
         tokio::time::sleep(REPORT_INTERVAL).await;
     }

@@ -4,6 +4,7 @@
 //! idempotent, and the sender skips what the cluster has, so a repeated import continues where the last one stopped.
 
 mod directory;
+mod disk_generation;
 mod disk_owner;
 mod fragments;
 mod http_channel;
