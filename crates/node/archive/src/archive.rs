@@ -180,6 +180,20 @@ impl Archive {
         self.components.node.is_shared
     }
 
+    /// Reads `range` of an object of records in the shared archive, for the import of a disk whose index names it.
+    pub async fn read_shared_object(
+        &self,
+        object: &cbb_storage::cold::ObjectName,
+        range: std::ops::Range<u64>,
+    ) -> Result<bytes::Bytes, String> {
+        let is_record_object = object.path.split('/').next() == Some(crate::objects::OBJECTS_PREFIX)
+            && object.path.split('/').all(|part| !part.is_empty() && !part.starts_with('.'));
+        if !self.is_shared() || !is_record_object || range.is_empty() {
+            return Err(format!("this node has no shared archive with the bytes {range:?} of such an object"));
+        }
+        self.components.node.objects.read_range(object, range).await.map_err(|error| error.to_string())
+    }
+
     /// Fails unless this node may write to its backend: the cluster's archive, or its own disk if there is none.
     pub async fn check_identity(&self) -> Result<(), ArchiveError> {
         self.components.identity_checker.check_identity().await

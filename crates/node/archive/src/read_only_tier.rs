@@ -9,37 +9,52 @@ use bytes::Bytes;
 use cbb_format::{FormatError, RobotId, StoredRecord};
 use cbb_storage::cold::{ColdError, ColdTier, Extent, ObjectName};
 use cbb_storage::{DamageKind, DamageReport, Store, StoreError};
+use futures::future::BoxFuture;
 
 use crate::catalog::Position;
 use crate::objects::Objects;
 use crate::{Backend, BlockCodec};
 
 /// Reads the objects that a node without an archive has written to its own disk.
-struct ReadOnlyTier {
+struct ReadOnlyTier<R> {
     objects: Objects,
-    /// Whether the store's extents are in the shared archive, which this tier does not reach.
+    /// Whether the store's extents are in the shared archive, which this tier reaches only through `read_shared_object`.
     is_shared: bool,
+    read_shared_object: R,
 }
 
-/// Lets `store` read its extents from `private_backend`, for as long as the result exists.
-pub fn attach_read_only_tier(store: &Store, private_backend: Backend) -> Arc<dyn ColdTier> {
+/// Lets `store` read its extents from `private_backend`, or with `read_shared_object` if they are in the shared archive,
+/// for as long as the result exists.
+pub fn attach_read_only_tier<R>(store: &Store, private_backend: Backend, read_shared_object: R) -> Arc<dyn ColdTier>
+where
+    R: Fn(ObjectName, Range<u64>) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync + 'static,
+{
     let position = store.get_import_checkpoint().position;
     let position: Position = position.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
     let objects = Objects::new(private_backend, || None, Duration::ZERO);
-    let tier: Arc<dyn ColdTier> = Arc::new(ReadOnlyTier { objects, is_shared: position.is_shared == Some(true) });
+    let tier: Arc<dyn ColdTier> =
+        Arc::new(ReadOnlyTier { objects, is_shared: position.is_shared == Some(true), read_shared_object });
     store.attach_cold_tier(Arc::downgrade(&tier));
     tier
 }
 
 #[async_trait]
-impl ColdTier for ReadOnlyTier {
+impl<R> ColdTier for ReadOnlyTier<R>
+where
+    R: Fn(ObjectName, Range<u64>) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync,
+{
     fn is_shared(&self) -> bool {
         self.is_shared
     }
 
     async fn read_bytes(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError> {
+        if self.is_shared {
+            return (self.read_shared_object)(object.clone(), range).await.map_err(|cause| {
+                ColdError::Unavailable(format!("cannot read object {} of the archive: {cause}", object.path))
+            });
+        }
         // The first request would create a missing directory.
-        if self.is_shared || self.objects.is_unused() {
+        if self.objects.is_unused() {
             return Err(ColdError::Unavailable(format!("object {} is not in the data directory", object.path)));
         }
         self.objects.read_range(object, range).await

@@ -1,6 +1,7 @@
 //! Imports a copy of a node's data directory over the HTTP API.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use cbb_api::Client;
 use cbb_archive::{Backend, attach_read_only_tier};
@@ -54,7 +55,7 @@ fn derive_import_name(states: &[&ControlState], streams: &[StreamStatus]) -> Str
 async fn send_audit_chains(
     platform: &Platform,
     directory: &Path,
-    channel: &HttpChannel<'_>,
+    channel: &HttpChannel,
 ) -> Result<Vec<String>, ImportError> {
     let mut omissions = Vec::new();
     for path in list_paths(platform, &directory.join(AUDIT_DIRECTORY_NAME)).await? {
@@ -82,7 +83,6 @@ pub async fn import_directory(
     let (states, state_errors) = read_states(platform, directory).await?;
     let store = Store::open_read_only(platform, StoreConfig::new(directory.join("store"))).await;
     let store = store.map_err(|error| ImportError::Disk(error.to_string()))?;
-    let _cold_tier = attach_read_only_tier(&store, cold_backend);
     let states = Vec::from_iter(&states);
     let streams = list_robot_streams(&store, &states);
     if states.is_empty() && streams.is_empty() {
@@ -92,12 +92,20 @@ pub async fn import_directory(
             .map_or(ImportError::NoNodeDirectory(directory.to_owned()), ImportError::Disk));
     }
 
-    let channel = HttpChannel::open(client, derive_import_name(&states, &streams)).await?;
+    let channel = Arc::new(HttpChannel::open(client.clone(), derive_import_name(&states, &streams)).await?);
+    let object_channel = channel.clone();
+    let _cold_tier = attach_read_only_tier(&store, cold_backend, move |object, range| {
+        let channel = object_channel.clone();
+        Box::pin(async move {
+            let response = channel.send_request(ImportRequest::ReadObject { object, range }).await;
+            response.map_err(|error| error.to_string())?.object_bytes.ok_or("the response has no bytes")?
+        })
+    });
     let owner = match read_disk_owner(platform, directory).await {
         None => infer_disk_owner(platform, directory, &states).await,
         owner => owner,
     };
-    let mut sender = Sender::new(&channel, &store);
+    let mut sender = Sender::new(&*channel, &store);
     sender.report.omissions = state_errors;
     let mut damage_reports = store.take_damage_reports();
     while let Ok(damage) = damage_reports.try_recv() {

@@ -25,8 +25,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The channel of the import `name`. After an error of one request, the concurrent requests can fail too.
-pub(super) struct HttpChannel<'a> {
-    client: &'a Client,
+pub(super) struct HttpChannel {
+    client: Client,
     name: String,
     /// The encoded requests that are in no batch yet.
     queue: Mutex<VecDeque<(Bytes, oneshot::Sender<ImportResponse>)>>,
@@ -35,9 +35,9 @@ pub(super) struct HttpChannel<'a> {
     max_body_bytes: AtomicUsize,
 }
 
-impl<'a> HttpChannel<'a> {
+impl HttpChannel {
     /// Sends an empty batch, whose reply has the limit on the size of a body.
-    pub async fn open(client: &'a Client, name: String) -> Result<Self, ImportError> {
+    pub async fn open(client: Client, name: String) -> Result<Self, ImportError> {
         let (batch_permits, max_body_bytes) = (Semaphore::new(MAX_CONCURRENT_BATCHES), usize::MAX.into());
         let channel = Self { client, name, queue: Mutex::default(), batch_permits, max_body_bytes };
         channel.send_batch(&[]).await?;
@@ -97,7 +97,7 @@ impl<'a> HttpChannel<'a> {
     }
 }
 
-impl ImportChannel for HttpChannel<'_> {
+impl ImportChannel for HttpChannel {
     const MAX_CONCURRENT_ROBOTS: usize = 128;
 
     async fn send_request(&self, request: ImportRequest) -> Result<ImportResponse, ImportError> {

@@ -94,6 +94,9 @@ async fn import_own_disk(
     let states = Vec::from_iter(states);
     let mut streams = list_robot_streams(&node.store, &[&states[..], &[&current_state]].concat());
     let mut sender = Sender::new(channel, &node.store);
+    if states.is_empty() && !current_state.is_being_restored() {
+        sender.add_log_streams(&current_state, &[&current_state]);
+    }
     sender.send_states(&states, Some(node.id), &streams).await?;
 
     // No replica recovers before the end of a restoration, and each one then copies from this node.

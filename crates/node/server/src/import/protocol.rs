@@ -1,12 +1,14 @@
 //! The messages of an import.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use cbb_api::ApiError;
 use cbb_control_state::{ControlState, DiskOwner, EraMark, MergedHistory, RevocationHead};
 use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange, ShardId};
 use cbb_replica::{ForeignStream, ReplicaRanges};
+use cbb_storage::cold::ObjectName;
 use serde::{Deserialize, Serialize};
 
 /// Why an import has stopped. It can be repeated.
@@ -40,6 +42,8 @@ pub enum ImportRequest {
     Merge { state: Box<ControlState>, owner: Option<NodeId> },
     /// Asks which entries of a stream the replicas hold.
     Compare(ForeignStream),
+    /// Reads a part of an object of the shared archive. The replicas lack its records if their robot has another id here.
+    ReadObject { object: ObjectName, range: Range<u64> },
     /// Verifies and saves the concatenated records of one stream.
     Save(Bytes),
     /// Records entries whose receipts on the disk precede a revocation. The replicas can have them with later receipts.
@@ -67,6 +71,8 @@ pub struct ImportResponse {
     pub(super) fork_era: Option<u64>,
     /// Whether the cluster needs the records of the merged state's transparency log.
     pub(super) needs_log: bool,
+    /// The bytes of an object, or why they cannot be read.
+    pub(super) object_bytes: Option<Result<Bytes, String>>,
     pub(super) pending_closure: Option<PendingClosure>,
 }
 

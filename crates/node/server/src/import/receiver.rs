@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cbb_consensus::{Control, ControlError};
 use cbb_control_state::{
-    Annotation, Command, ControlState, DiskOwner, ImportCommand, LineageCommand, RECOVERY_PASS_COUNT,
+    Annotation, Command, ControlState, DiskOwner, ImportCommand, LineageCommand, QUORUM_SIZE, RECOVERY_PASS_COUNT,
 };
 use cbb_format::{
     Finding, FindingKind, FleetId, NodeId, RobotId, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
@@ -71,6 +71,8 @@ async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> Resu
                 node.control.propose(Command::Lineage(LineageCommand::MergeHistory(closure.history))).await?;
             }
             response.fork_era = state.find_fork_era(&imported);
+            // The log of this history can have records that only lost replicas hold.
+            response.needs_log = response.fork_era.is_none() && !state.is_being_restored();
             if let Some(command) = node.control.get_state().create_log_command(&imported) {
                 node.control.propose(command).await?;
                 response.needs_log = true;
@@ -83,6 +85,9 @@ async fn handle_request(node: &Node, name: &str, request: ImportRequest) -> Resu
                 )));
             }
             node.control.propose(Command::Lineage(LineageCommand::MergeHistory(history))).await?;
+        }
+        ImportRequest::ReadObject { object, range } => {
+            response.object_bytes = Some(node.history.archive.read_shared_object(&object, range).await);
         }
         ImportRequest::AddLogChains(chains) => {
             node.control.propose(Command::Import(ImportCommand::AddLogChains(chains))).await?;
@@ -112,6 +117,7 @@ pub(super) async fn handle_transfer(
         ImportRequest::Begin { .. }
         | ImportRequest::Merge { .. }
         | ImportRequest::CloseGaps { .. }
+        | ImportRequest::ReadObject { .. }
         | ImportRequest::AddRevocationHeads(_)
         | ImportRequest::AddLogChains(_)
         | ImportRequest::SaveAuditChain { .. } => {
@@ -124,7 +130,12 @@ pub(super) async fn handle_transfer(
                     .revocation_times
                     .extend(robot.keys.iter().filter_map(|key| Some(key.revocation.as_ref()?.time)));
             }
+            let (chain, is_archived) = (stream.chain, !stream.archived.is_empty());
             response.replicas = node.replica.compare_stream(stream).await;
+            // The sender would otherwise copy the stream's whole history out of the archive.
+            if is_archived && response.replicas.len() < QUORUM_SIZE && state.robots.get_by_chain(&chain).is_some() {
+                return Err(ImportError::Unavailable(format!("no quorum has compared chain {chain} with the archive")));
+            }
         }
         ImportRequest::Save(bytes) => {
             let records = StoredRecord::parse_all(&bytes).map_err(|error| ImportError::Invalid(error.to_string()))?;

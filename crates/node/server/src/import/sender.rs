@@ -74,6 +74,17 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         }
     }
 
+    /// Makes [`Self::send_states`] send the records of the transparency log of `state`. `states` have used the store.
+    pub fn add_log_streams(&mut self, state: &ControlState, states: &[&ControlState]) {
+        for shard in state.shards.iter() {
+            let streams = self.store.list_streams(shard.recorder_robot).into_iter();
+            // A reused robot id can name a robot's stream in another state of the disk.
+            let streams = streams
+                .filter(|stream| states.iter().all(|state| state.robots.get_by_chain(&stream.key.chain).is_none()));
+            self.log_streams.extend(streams.map(|stream| (stream.key.chain, (shard.id, stream))));
+        }
+    }
+
     /// Marks the robots of `streams` as pending, and then commits what only `states` have.
     pub async fn send_states(
         &mut self,
@@ -95,12 +106,8 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             self.report.omissions.extend(response.refused_changes);
             self.fork_eras.extend(response.fork_era);
             self.pending_closures.extend(response.pending_closure);
-            for shard in state.shards.iter().filter(|_| response.needs_log) {
-                let streams = self.store.list_streams(shard.recorder_robot).into_iter();
-                // A reused robot id can name a robot's stream in another state of the disk.
-                let streams = streams
-                    .filter(|stream| states.iter().all(|state| state.robots.get_by_chain(&stream.key.chain).is_none()));
-                self.log_streams.extend(streams.map(|stream| (stream.key.chain, (shard.id, stream))));
+            if response.needs_log {
+                self.add_log_streams(state, states);
             }
         }
         // An export that has the records then also has their first witness time.

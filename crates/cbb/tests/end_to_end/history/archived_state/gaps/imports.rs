@@ -1,5 +1,11 @@
 //! Imports of the disks of a history that a rollback has lost.
 
+use std::collections::BTreeMap;
+
+use cbb_format::{ChainId, SequenceSet, StreamClass};
+use cbb_platform::Platform;
+use cbb_storage::{Store, StoreConfig};
+
 use super::*;
 
 /// Replaces `http.limits` in the configuration of each node. It takes effect at the node's next start.
@@ -67,4 +73,56 @@ async fn import_that_is_killed_before_its_records_are_saved_leaves_the_gap_open(
     assert_import_serves_event(&cluster, 0..3, start).await;
     assert_eq!(list_gap_states(&cluster).await, ["closed"]);
     assert!(!has_pending_import(&cluster).await);
+}
+
+/// The replicas look for a robot's archived records under its id, which an import changes if the id is taken.
+#[tokio::test]
+async fn import_copies_the_archived_records_that_the_replicas_do_not_find() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    archive_everything(&cluster).await;
+    save_data_directories(&cluster).await;
+    let list_entries = || [find_files(&cluster, "/catalog/"), find_files(&cluster, "/mirror/")].concat();
+    let known_entries = list_entries();
+    let start = record_brake_event(&cluster).await;
+    let is_copied = async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
+    wait_until("every replica has the event", is_copied).await;
+    archive_everything(&cluster).await;
+    cluster.nodes.stop().await.unwrap();
+    let mut later_entries = list_entries();
+    later_entries.retain(|entry| !known_entries.contains(entry));
+    assert!(!later_entries.is_empty());
+    later_entries.iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+    restart_nodes(&cluster, swap_with_old_directory).await;
+
+    assert_import_serves_event(&cluster, 0..3, start).await;
+}
+
+/// Returns the sequences of each chain in the store of the stopped node's `directory`.
+async fn read_stored_chains(directory: &Path) -> BTreeMap<ChainId, SequenceSet> {
+    let store = Store::open_read_only(&Platform::system(), StoreConfig::new(directory.join("store"))).await.unwrap();
+    let streams = store.list_all_stored_streams().into_iter().filter(|stream| stream.key.class == StreamClass::Sealed);
+    streams.map(|stream| (stream.key.chain, stream.ranges.iter().map(|range| range.sequences).collect())).collect()
+}
+
+#[tokio::test]
+async fn import_of_a_disk_of_the_same_history_returns_its_log_records() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    Incident::record(&cluster, &[json!({"type": "brake"})]).await;
+    let is_copied = async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
+    wait_until("every replica has the records", is_copied).await;
+    save_data_directories(&cluster).await;
+    erase_stores(&cluster).await;
+    import_old_directory(&cluster, 0).await;
+    cluster.nodes.stop().await.unwrap();
+
+    let expected = read_stored_chains(&cluster.nodes.get_node_data_directory(0).with_extension("old")).await;
+    assert!(expected.len() > 1, "the disk has no chain of the log");
+    let mut missing = expected;
+    for index in 0..3 {
+        for (chain, sequences) in read_stored_chains(cluster.nodes.get_node_data_directory(index)).await {
+            missing.entry(chain).and_modify(|missing| *missing = missing.subtract(&sequences));
+        }
+    }
+    assert!(missing.values().all(SequenceSet::is_empty), "{missing:?}");
 }
