@@ -3,7 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use cbb_format::{DecodedSegment, RecordMetadata, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token};
+use cbb_format::{
+    DecodedSegment, RecordMetadata, Segment, SequenceRange, StoredRecord, StreamClass, StreamKey, Summary, Token,
+};
 use cbb_platform::WorkClass;
 use tokio::time::Instant;
 
@@ -28,7 +30,33 @@ pub(crate) fn is_tombstone(record: &RecordMetadata) -> bool {
 
 impl StitcherState {
     /// Compares the cited entries that have arrived. The comparison of each other one is `Unknown`.
+    ///
+    /// The streams of `request` are sealed ones. A citation of an entry with a revoked key is compared with that entry too.
     pub(crate) async fn check_citations(&self, request: CheckCitations) -> Vec<(Arrival, Vec<Comparison>)> {
+        let (mut indexes, mut revoked_request) = (Vec::new(), Vec::new());
+        for (index, (stream, cited)) in request.0.iter().enumerate() {
+            let stream = StreamKey { class: StreamClass::AfterRevocation, ..*stream };
+            if self.progress.lock().get(&stream).is_some() {
+                indexes.push(index);
+                revoked_request.push((stream, cited.clone()));
+            }
+        }
+        let revoked_response = self.check_streams(CheckCitations(revoked_request)).await;
+        let mut response = self.check_streams(request).await;
+        for (index, (revoked_arrival, revoked_comparisons)) in indexes.into_iter().zip(revoked_response) {
+            let (arrival, comparisons) = &mut response[index];
+            revoked_arrival.held.get_ranges().iter().for_each(|range| arrival.held.insert(*range));
+            arrival.head_boot = arrival.head_boot.max(revoked_arrival.head_boot);
+            for (comparison, revoked) in comparisons.iter_mut().zip(revoked_comparisons) {
+                if *comparison == Comparison::Unknown || revoked == Comparison::Equal {
+                    *comparison = revoked;
+                }
+            }
+        }
+        response
+    }
+
+    async fn check_streams(&self, request: CheckCitations) -> Vec<(Arrival, Vec<Comparison>)> {
         let arrivals: Vec<Arrival> = request.0.iter().map(|(stream, _)| self.get_arrival(stream)).collect();
         let is_decidable = |arrival: &Arrival, entry: &CitedEntry| arrival.can_decide_entry(entry.sequence, entry.boot);
         let list_digests = |((stream, cited), arrival): (&(StreamKey, Vec<CitedEntry>), &Arrival)| {
@@ -215,7 +243,15 @@ impl StitcherState {
             .await
     }
 
+    /// Compares `token` with the sealed `stream` or, if that cannot decide, with the entries that have a revoked key.
     pub(crate) async fn inspect_target(&self, stream: StreamKey, token: Token) -> Result<Inspection, StitchError> {
+        let revoked_stream = StreamKey { class: StreamClass::AfterRevocation, ..stream };
+        let can_decide = |stream| self.get_arrival(stream).can_decide_entry(token.sequence, token.boot);
+        let is_revoked = !can_decide(&stream) && can_decide(&revoked_stream);
+        self.inspect_stream(if is_revoked { revoked_stream } else { stream }, token).await
+    }
+
+    async fn inspect_stream(&self, stream: StreamKey, token: Token) -> Result<Inspection, StitchError> {
         let mut contradiction = None;
         for (segment, decoded) in
             self.decode_segments(&stream, SequenceRange::new(token.sequence, token.sequence)).await?

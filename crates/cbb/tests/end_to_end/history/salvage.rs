@@ -255,6 +255,24 @@ async fn revoked_copy_that_ends_with_the_kept_last_entry_is_not_served() {
 }
 
 #[tokio::test]
+async fn salvage_of_lost_events_marks_only_those_after_the_revocation() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "early"})]).await;
+    cluster.run("robot salvage cart").await.assert_success();
+    cluster.run("robot revoke cart --reason wreck").await.assert_success();
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "late"})]).await;
+    erase_stores(&cluster).await;
+
+    wait_until("the spool is salvaged", async || (cluster.run("robot salvage cart").await.status == 0).then_some(()))
+        .await;
+    let answer = run_query(&cluster, &select_since(start)).await;
+    let events = answer["events"].as_array().unwrap().iter();
+    let marks =
+        Vec::from_iter(events.map(|event| (event["type"].as_str().unwrap(), event["after_revocation"] == true)));
+    assert_eq!(marks, [("early", false), ("late", true)]);
+}
+
+#[tokio::test]
 async fn resend_of_deleted_events_is_not_marked_after_a_revocation() {
     let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await, Timestamp::now());
     record_with(&cluster, "cart", "", &[]).await;

@@ -130,6 +130,21 @@ async fn salvage_saves_a_claimed_chain_without_its_genesis_entry() {
 }
 
 #[tokio::test]
+async fn copied_spool_leaves_a_chain_without_its_genesis_entry_to_the_robot_that_sealed_it() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    lose_boot(&cluster, &[], &["offline"]).await;
+    crate::robot_session::enroll_robot(&cluster, "forklift").await;
+    std::fs::remove_dir_all(cluster.get_path("forklift/spool")).unwrap();
+    crate::robot_faults::copy_directory(&cluster.get_path("cart/spool"), &cluster.get_path("forklift/spool"));
+    crate::robot_session::run_agent(&cluster, "forklift", "--drain-timeout 150", "").await.assert_success();
+    run_boot(&cluster, "", &["online"]).await;
+    let events = assert_types(&cluster, &["offline", "online"]).await;
+    assert!((0..2).all(|index| events[index]["unsealed"] != true), "{events:?}");
+    assert!(!list_finding_kinds(&cluster).await.contains(&"invalid_segment".to_owned()));
+}
+
+#[tokio::test]
 async fn robot_uploads_a_claimed_chain_without_its_genesis_entry() {
     let cluster = start_cluster(3).await;
     wipe_spool(&cluster);

@@ -171,3 +171,22 @@ async fn counts_a_pending_citation_once_after_its_shard_has_moved() {
     record_with(&cluster, "door", "", &[]).await;
     wait_for_pending(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn checks_the_citations_of_a_robot_whose_key_is_revoked() {
+    let cluster = start_with_robots("", &["door", "cart"]).await;
+    cluster.run("robot revoke door --reason replaced").await.assert_success();
+    let open = record_event(&cluster, "door", json!({"type": "open"})).await;
+    let citations = [open["token"].clone(), change_hash(&open).to_string().into()];
+    let events = citations.map(|citation| json!({"type": "react", "citations": [citation]}));
+    let receipts = record_with(&cluster, "cart", "", &events).await;
+
+    let list_mismatches = async || {
+        let findings = cluster.run("findings --format json").await.parse_json()["findings"].take();
+        let mismatches = findings.as_array().unwrap().iter().filter(|finding| finding["kind"] == "mismatch");
+        Vec::from_iter(mismatches.map(|finding| finding["sequence"].clone()))
+    };
+    wait_until("the wrong token is reported", async || list_mismatches().await.pop()).await;
+    wait_for_pending(&cluster, 0).await;
+    assert_eq!(list_mismatches().await, [receipts[1]["sequence"].clone()]);
+}

@@ -284,6 +284,14 @@ async fn process_batch(
                         ))
                     };
                     match resolve.await {
+                        // This node need not be a replica of another robot's shard.
+                        Ok(((chain, range), record)) if record.get_summary().stream.robot != *robot => {
+                            match processor.quorum.save_records(vec![record]).await {
+                                Ok(()) => upload.send_answer(NodeMessage::Saved { chain, range, is_forked: false }),
+                                Err(error) => upload
+                                    .refuse(&processor, processor.node.create_unavailable_refusal(error.to_string())),
+                            }
+                        }
                         Ok(record) => {
                             save_uploads(&processor, class, vec![upload], vec![record], Instant::now(), |_| {}).await
                         }

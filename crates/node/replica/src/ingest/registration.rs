@@ -135,6 +135,16 @@ impl Registrar {
                 verdict = self.verifier.verify_segment(robot, bytes, origin).await;
             }
         }
+        // A copied spool has segments that another robot has sealed. They are that robot's. After a refusal, the sender
+        // would seal them again with its own key, and so claim their chain.
+        if let Err(Defect::UnknownKey(key_id)) = verdict
+            && origin == Origin::Robot
+            && let Some(author) = self.node.control.get_state().robots.get_by_key_id(key_id).map(|author| author.id)
+            && let Ok(segment) = self.verifier.verify_segment(author, bytes, origin).await
+            && segment.other_claimant.is_none()
+        {
+            verdict = Ok(segment);
+        }
         let record = match self.accept_routine_segment(verdict).map_err(|verdict| *verdict) {
             Ok(record) => record,
             Err(Ok(mut segment)) => {
@@ -156,7 +166,7 @@ impl Registrar {
                 return Err(defer(describe_unknown_key(key_id)));
             }
         };
-        self.proposals.wait_for_registrations(robot).await;
+        self.proposals.wait_for_registrations(record.get_summary().stream.robot).await;
         Ok(record)
     }
 

@@ -8,8 +8,8 @@ use cbb_control_state::{ControlState, Robot};
 use cbb_crypto::{SignedMessage, verify_batch};
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    ChainId, DecodedSegment, FormatError, KeyId, Payload, PublicKey, RobotId, Seal, Segment, SiteId, StoredRecord,
-    StreamClass, StreamKey, Summary, SummaryFlags, Timestamp, decode_batch,
+    ChainId, DecodedSegment, FormatError, KeyId, Payload, PublicKey, RobotId, Seal, Segment, SequenceRange,
+    SequenceSet, SiteId, StoredRecord, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp, decode_batch,
 };
 use cbb_platform::WorkClass;
 
@@ -315,7 +315,12 @@ impl<'a> BatchVerifier<'a> {
                 _ => {}
             }
         }
-        let class = self.queue_seal_checks(index, robot, segment, &introduced_keys)?;
+        let class = match self.queue_seal_checks(index, robot, segment, &introduced_keys)? {
+            StreamClass::AfterRevocation if origin == Origin::Salvage && self.refills_saved_entries(robot, segment) => {
+                StreamClass::Sealed
+            }
+            class => class,
+        };
         let stream = StreamKey { robot: robot.id, chain: segment.chain, class };
         let (verifier, state) = (self.verifier, self.state);
         let mut summary = Summary::extract(stream, segment, decoded, self.received_at, |anchor| {
@@ -348,6 +353,18 @@ impl<'a> BatchVerifier<'a> {
             is_chain_registered,
             other_claimant: owner.map(|owner| owner.id),
         })
+    }
+
+    /// Whether `segment` has sequences that were saved before the revocation of its keys, and have been lost since. A query
+    /// compares a sealed record that arrived after a revocation with the revocation's heads, and marks what leads to none.
+    fn refills_saved_entries(&self, robot: &Robot, segment: &Segment) -> bool {
+        let revocations = segment.seals.iter().filter_map(|seal| robot.get_key(seal.key_id)?.revocation.as_ref());
+        let Some(revoked_at) = revocations.map(|revocation| revocation.time).min() else { return false };
+        let heads = self.state.revocation_heads.list_preceding(&segment.chain, revoked_at);
+        let saved = heads.iter().filter_map(|head| segment.sequences.intersect(&SequenceRange::new(0, head.sequence)));
+        let stream = StreamKey { robot: robot.id, chain: segment.chain, class: StreamClass::Sealed };
+        let held = self.verifier.node.store.get_ranges(&stream).into_iter().map(|range| range.sequences);
+        !SequenceSet::from_iter(saved).subtract(&held.collect()).is_empty()
     }
 
     /// Finds the key of each seal: in the registry, or in a key entry that an earlier seal covers.
