@@ -1,6 +1,7 @@
 //! Repetitions of a join or an enrolment, and the audit of refusals.
 
 use cbb_api::nodes::NodeDescription;
+use cbb_api::robots::EnrolledRobot;
 use cbb_api::{ClientConfig, Method};
 use cbb_format::SigningKey;
 use serde_json::{Value, json};
@@ -58,16 +59,23 @@ async fn enrollment_token_adds_no_chain_to_a_registered_key() {
     let enroll = async |token: &str, chain_byte: &str| {
         let keys =
             json!({"public_key": SigningKey::from_seed([1; 32]).get_public_key(), "chain": chain_byte.repeat(32)});
-        let (status, body) = post_json(&cluster, "/v1/enrollment", token, keys).await;
-        let mut response: serde_json::Value = serde_json::from_str(&body).unwrap();
-        // The cluster's position advances between two responses.
-        response["position_base64"].take();
-        (status, response)
+        post_json(&cluster, "/v1/enrollment", token, keys).await
     };
-    let first_response = enroll(&token, "aa").await;
-    assert_eq!(first_response.0, 200);
+    // The cluster's position advances between two responses. It starts with its format, its era and its version.
+    let split_response = |(status, body): (_, String)| {
+        assert_eq!(status, 200, "{body}");
+        let position = serde_json::from_str::<EnrolledRobot>(&body).unwrap().decode_position();
+        let mut reader = cbb_format::codec::Reader::new("position", &position);
+        let [_, _, version] = [(); 3].map(|()| reader.read_varint().unwrap());
+        let mut response: Value = serde_json::from_str(&body).unwrap();
+        response["position_base64"].take();
+        (response, version)
+    };
+    let (first_response, first_version) = split_response(enroll(&token, "aa").await);
     assert_eq!([enroll(&token, "bb").await.0, enroll(&unspent_token, "cc").await.0], [409; 2]);
-    assert_eq!(enroll(&token, "aa").await, first_response);
+    let (response, version) = split_response(enroll(&token, "aa").await);
+    assert_eq!(response, first_response);
+    assert!(0 < first_version && first_version <= version, "first_version={first_version} version={version}");
     assert_eq!(list_denied_routes(&cluster, &[]).await, ["POST /v1/enrollment"]);
 }
 

@@ -222,6 +222,7 @@ async fn backlog_of_a_frozen_producer_leaves_later_coverage_final() {
         let event_time = machine.get_time();
         send_event(&mut client, &create_event("brake")).unwrap();
         machine.run_for(SECOND, &mut []).await;
+        let start_time = machine.get_time();
         machine.start_agent();
         machine.run_for(10 * SECOND, &mut []).await;
         let time = machine.get_time();
@@ -233,8 +234,12 @@ async fn backlog_of_a_frozen_producer_leaves_later_coverage_final() {
         }
         machine.run_for(2 * SECOND, &mut [&mut client]).await;
         assert_eq!((is_declared(&machine, time), list_violating_sources(&machine)), (false, vec![]));
-        let is_unclean_restart = is_crash && machine.get_coverage(event_time) == Coverage::UncleanRestart;
-        assert!(is_unclean_restart || is_declared(&machine, event_time));
+        // After a crash, the unclean restart names the downtime, and the declared loss starts with the next run.
+        let (expected_coverage, loss_start) = match is_crash {
+            true => (Coverage::UncleanRestart, start_time),
+            false => (Coverage::Lost("planner".into()), event_time),
+        };
+        assert_eq!((machine.get_coverage(event_time), is_declared(&machine, loss_start)), (expected_coverage, true));
         assert_eq!(machine.get_robot().get_status().refused_event_count, u64::from(is_crash));
 
         // The event has no lower bound, because no loss of its boot names a source or the last loss names none.

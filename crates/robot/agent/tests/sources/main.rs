@@ -264,8 +264,8 @@ async fn missing_relay_is_noticed_after_a_copy_of_the_sources_is_deleted_or_dama
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn source_list_omits_a_relay_after_both_copies_of_the_sources_are_deleted() {
+/// Returns a machine whose relay has not returned after both copies of the sources were deleted.
+async fn restart_without_source_files() -> Machine {
     let mut machine = Machine::start();
     let mut relay = machine.connect_client("can", SourceRole::Relay);
     advance_relay(&mut machine, &mut relay, None).await;
@@ -275,7 +275,19 @@ async fn source_list_omits_a_relay_after_both_copies_of_the_sources_are_deleted(
     }
     machine.start_agent();
     machine.run_for(6 * SECOND, &mut []).await;
-    assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
+    machine
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the missing relay goes unnoticed")]
+async fn known_issue_missing_relay_is_noticed_after_both_copies_of_the_sources_are_deleted() {
+    let mut machine = restart_without_source_files().await;
+    assert_ne!(machine.measure_coverage(&mut []).await, Coverage::Covered, "the missing relay goes unnoticed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_list_omits_a_relay_after_both_copies_of_the_sources_are_deleted() {
+    let machine = restart_without_source_files().await;
     // An answer names the sources of these lists, which its coverage concerns.
     let entries = machine.list_sealed_entries();
     let last_boot = entries.last().unwrap().header.boot;
