@@ -1,6 +1,6 @@
 //! Reads the records of the evidence from the control state.
 
-use cbb_control_state::{ControlState, GapState, Robot, Site};
+use cbb_control_state::{ControlState, Robot, Site};
 use cbb_format::RobotId;
 
 use crate::{
@@ -21,11 +21,7 @@ impl From<&Site> for SiteRecord {
 impl EvidenceHeader {
     /// Confirms the registry if `state` is the latest and has no gap that concerns the times `from..=to`.
     pub fn confirm_registry(&mut self, state: &ControlState, is_latest: bool, from: i64, to: i64) {
-        // Until an open gap is accepted, a further witness can move its start.
-        let gaps = state
-            .list_gaps()
-            .into_iter()
-            .filter(|gap| gap.affects_registry && (gap.state == GapState::Open || gap.overlaps(from, to)));
+        let gaps = state.list_registry_gaps(from, to).into_iter();
         self.registry_gaps = gaps
             .map(|gap| RegistryGap { id: gap.id, from: Some(gap.from).filter(|from| *from != i64::MIN), to: gap.to })
             .collect();

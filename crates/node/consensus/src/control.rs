@@ -376,6 +376,14 @@ impl Control {
             || self.components.era_check.wait_for_checked_era().await
     }
 
+    /// Decides for every reader whether the state is confirmed: it is the latest, which `is_latest` states, and no later one
+    /// is known or possible outside the cluster.
+    pub async fn confirm_history(&self, is_latest: bool) -> bool {
+        // The check of the era also commits the lost history's expiries, which even an unconfirmed answer enforces.
+        let needs_check = is_latest || self.get_state().find_open_gap().is_some();
+        needs_check && self.confirm_lineage().await && is_latest && !self.get_state().is_history_incomplete()
+    }
+
     /// As [`Self::confirm_lineage`], but also without an archive. A checked era has its own range of ids.
     pub async fn wait_for_checked_era(&self) -> bool {
         self.components.era_check.wait_for_checked_era().await
@@ -398,10 +406,15 @@ impl Control {
 
     /// Records that `witness` refuses the log, which opens a gap if the voters can have been rolled back.
     pub async fn report_witness_refusal(&self, discriminator: u64, witness: String) -> Result<(), ControlError> {
+        // The archive's positions come first, because an import can close their gap.
         if !self.get_state().has_judged_refusal(discriminator) {
+            self.confirm_lineage().await;
             let (node, time) = (self.components.member.id, self.components.member.platform.clock.get_wall_time());
-            self.propose(Command::Lineage(LineageCommand::ReportRefusal { discriminator, witness, node, time }))
-                .await?;
+            let command = match self.get_state().has_gap_since_cold_start() {
+                true => LineageCommand::DismissRefusal { discriminator },
+                false => LineageCommand::ReportRefusal { discriminator, witness, node, time },
+            };
+            self.propose(Command::Lineage(command)).await?;
         }
         Ok(())
     }

@@ -148,6 +148,8 @@ pub enum LineageCommand {
     AcceptGap { id: u32, acceptance: GapAcceptance },
     /// Closes the gaps whose positions the merged history has. Idempotent.
     MergeHistory(Box<MergedHistory>),
+    /// Records that a known gap explains the refusal with `discriminator`, which then opens no other.
+    DismissRefusal { discriminator: u64 },
 }
 
 impl Gap {

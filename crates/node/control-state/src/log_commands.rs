@@ -1,5 +1,7 @@
 //! The commands that advance, attest and configure the transparency log.
 
+use std::collections::BTreeMap;
+
 use cbb_format::ShardId;
 use cbb_merkle::Frontier;
 use serde::{Deserialize, Serialize};
@@ -56,4 +58,10 @@ pub enum TransparencyCommand {
     Configure(LogSettingsChange),
     /// Continues a log that a restore has suspended.
     Resume(Box<SurvivingHead>),
+    /// As `Resume`, if a later branch of the log has survived too, which the witnesses have not cosigned. `tree_times` has
+    /// the time of each shard's latest surviving tree in any branch.
+    ResumeEarlierBranch {
+        head: Box<SurvivingHead>,
+        tree_times: BTreeMap<ShardId, i64>,
+    },
 }

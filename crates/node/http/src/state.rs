@@ -106,20 +106,22 @@ impl AppState {
         Ok(self.node.control.get_state())
     }
 
-    /// Returns the confirmed control state or, without a Raft majority, the cached one. That marks a `GET` as degraded.
-    /// The heads of its logs can be old.
+    /// Returns the confirmed control state or, without a Raft majority or after a possible rollback, the cached one. That
+    /// marks a `GET` as degraded. The heads of its logs can be old.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
         self.get_recent_state_with_warning().await.0
     }
 
-    /// Like [`Self::get_recent_state`], with the latest heads of the logs.
+    /// Returns the latest committed state with the heads of its logs, or the cached one. It describes this cluster as it
+    /// runs, which a rollback does not put in doubt.
     pub(crate) async fn get_recent_log_state(&self) -> Arc<ControlState> {
         self.get_state_with_warning(self.confirm_version().await).0
     }
 
     /// Like [`Self::get_recent_state`], and also returns a warning if the state is the cached one.
     pub(crate) async fn get_recent_state_with_warning(&self) -> (Arc<ControlState>, Option<Warning>) {
-        self.get_state_with_warning(self.node.control.confirm_for_answers(self.confirm_version()).await)
+        let is_latest = self.node.control.confirm_for_answers(self.confirm_version()).await;
+        self.get_state_with_warning(self.node.control.confirm_history(is_latest).await)
     }
 
     async fn confirm_version(&self) -> bool {

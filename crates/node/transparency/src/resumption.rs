@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{AttestationKind, ControlState, History, RecordAddress, RecordLink, SurvivingHead};
+use cbb_control_state::{
+    AttestationKind, ControlState, History, RecordAddress, RecordLink, SurvivingHead, TransparencyCommand,
+};
 use cbb_format::{NANOSECONDS_PER_SECOND, RobotId, SequenceRange, ShardId};
 use cbb_merkle::{Checkpoint, LogEntry, Note};
 use cbb_platform::WorkClass;
@@ -177,8 +179,8 @@ impl HeadSearch<'_> {
     }
 
     /// Returns the most recent rounds among those that have the most recently cosigned one. What only other rounds
-    /// have is logged again, and would lose the time at which it was witnessed.
-    async fn select_rounds(&mut self) -> Result<History, LogError> {
+    /// have is logged again, and would lose the time at which it was witnessed. Also returns whether other rounds are later.
+    async fn select_rounds(&mut self) -> Result<(History, bool), LogError> {
         let log = self.reader.state.transparency.clone();
         let mut histories = self.list_histories::<Round>(HistoryKind::Rounds, &log.rounds, u64::MAX).await?;
         // An earlier restore can have left rounds with higher positions, which its log did not continue.
@@ -191,7 +193,22 @@ impl HeadSearch<'_> {
             matches.extend(self.find_cosigned_rounds(&histories, address).await?);
         }
         let latest = matches.into_iter().max_by_key(|&(time_ns, index)| (time_ns, Reverse(index)));
-        Ok(histories.swap_remove(latest.map_or(0, |(_, index)| index)))
+        let index = latest.map_or(0, |(_, index)| index);
+        Ok((histories.swap_remove(index), index > 0))
+    }
+
+    /// Returns the time of each shard's latest surviving tree, whichever branch of the log has it.
+    async fn list_tree_times(&self) -> Result<BTreeMap<ShardId, i64>, LogError> {
+        let mut times = BTreeMap::new();
+        for &(kind, address) in &self.last_records {
+            if let HistoryKind::Trees(shard) = kind
+                && let Some(tree) = self.read_surviving::<ShardTree>(address).await?
+            {
+                let time = times.entry(shard).or_insert(i64::MIN);
+                *time = tree.time_ns.max(*time);
+            }
+        }
+        Ok(times)
     }
 
     /// Returns the time of the last round that the cosignatures up to `address` cover, and the index of the first of
@@ -333,8 +350,8 @@ impl LogService {
         result
     }
 
-    /// Returns the head from which the suspended log of `state` continues.
-    pub async fn find_surviving_head(&self, state: &Arc<ControlState>) -> Result<SurvivingHead, LogError> {
+    /// Returns the command that continues the suspended log of `state` from its surviving head.
+    pub async fn create_resume_command(&self, state: &Arc<ControlState>) -> Result<TransparencyCommand, LogError> {
         let scans = Vec::from_iter(state.shards.iter().map(|shard| self.list_last_records(state, shard)));
         let last_records = futures::future::try_join_all(scans).await?.concat();
         if state.is_being_restored() {
@@ -342,7 +359,7 @@ impl LogService {
         }
         let (log, mut search) =
             (&state.transparency, HeadSearch { reader: LogReader::new(self, state.clone()), last_records });
-        let rounds = search.select_rounds().await?;
+        let (rounds, has_later_branch) = search.select_rounds().await?;
         let frontier = match rounds.get_latest() {
             Some(link) => self.read_record::<Round>(link.address).await?.get_extension().compute_frontier(),
             None => Default::default(),
@@ -372,6 +389,10 @@ impl LogService {
             let findings = (0..logged_finding_count).map_while(|index| state.findings.get_by_index(index));
             logged_finding_count = findings.take_while(|record| record.finding.reported_at < cutoff).count();
         }
-        Ok(SurvivingHead { frontier, rounds, trees, cosignatures, timestamps, logged_finding_count })
+        let head = Box::new(SurvivingHead { frontier, rounds, trees, cosignatures, timestamps, logged_finding_count });
+        Ok(match has_later_branch {
+            true => TransparencyCommand::ResumeEarlierBranch { head, tree_times: search.list_tree_times().await? },
+            false => TransparencyCommand::Resume(head),
+        })
     }
 }

@@ -99,12 +99,8 @@ async fn append_round(log_service: &LogService, shard: ShardId, sequencer: &mut 
     let inbox = std::mem::take(&mut *log_service.inbox.lock());
     let (time_ns, state) = (log_service.get_time(), log_service.control.get_state());
     if state.transparency.is_suspended() {
-        let head = Box::new(log_service.find_surviving_head(&state).await?);
-        return Ok(log_service
-            .control
-            .propose(Command::Transparency(TransparencyCommand::Resume(head)))
-            .await
-            .map(drop)?);
+        let command = Command::Transparency(log_service.create_resume_command(&state).await?);
+        return Ok(log_service.control.propose(command).await.map(drop)?);
     }
     let save_round = |round| log_service.save_record(shard, &state.transparency.rounds, round);
     if let Some(command) = sequencer.prepare_round(&log_service.platform, &state, time_ns, inbox, save_round).await? {

@@ -2,6 +2,7 @@
 
 mod gaps;
 mod revocations;
+mod warnings;
 
 use super::formats::copy_files;
 use super::*;
@@ -324,7 +325,7 @@ async fn witness_reveals_the_rollback_of_an_idle_cluster_without_an_archive() {
         (output.status == 3 && output.stdout.contains("refuses the log")).then_some(())
     };
     wait_until("the witness refuses", is_refused).await;
-    cluster.run("audit").await.assert_error(3, "may have been rolled back");
+    cluster.run("audit").await.assert_error(3, "were rolled back: witness insurer has seen");
 }
 
 #[tokio::test]

@@ -122,7 +122,9 @@ impl Transparency {
                 check_growth(history.get_log_position(), expected_size, size)?;
                 Arc::make_mut(history).push(address, size, time_ns);
             }
-            TransparencyCommand::Resume(head) => self.resume_log(*head, version)?,
+            TransparencyCommand::Resume(head) | TransparencyCommand::ResumeEarlierBranch { head, .. } => {
+                self.resume_log(*head, version)?
+            }
             TransparencyCommand::Configure(change) => {
                 let description = Arc::make_mut(&mut self.settings).apply(change)?;
                 self.queue_change(version, PendingChange::LogSettings(description));

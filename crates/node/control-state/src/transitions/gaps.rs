@@ -78,6 +78,14 @@ impl ControlState {
         self.lineage.judged_refusals.contains(&discriminator)
     }
 
+    /// Whether a gap already accounts for the last start of a majority. The archive opens its gap before the era's check
+    /// records that start.
+    pub fn has_gap_since_cold_start(&self) -> bool {
+        let start_time = self.lineage.cold_start_time.filter(|_| self.lineage.is_checked);
+        let mut rollbacks = self.lineage.gaps.iter().filter(|gap| gap.cause != GapCause::Restore);
+        start_time.is_some_and(|time| rollbacks.any(|gap| gap.detected_at > time))
+    }
+
     /// Returns the command by which another state declares that it has taken over the changes of this one, which was
     /// on the disk of `node`.
     pub fn create_merge_history_command(&self, node: Option<NodeId>) -> Command {
@@ -111,6 +119,7 @@ impl ControlState {
                 self.judge_refusal(discriminator, witness, time);
                 reporter = Some(node);
             }
+            LineageCommand::DismissRefusal { discriminator } => _ = self.lineage.judged_refusals.insert(discriminator),
             LineageCommand::AcceptGap { id, acceptance } => self.accept_gap(id, acceptance)?,
             LineageCommand::MergeHistory(history) => {
                 reporter = history.node;
@@ -274,16 +283,21 @@ impl ControlState {
         {
             self.lineage.segment_time = advance.time_ns;
         }
+        let other_tree_times = match &command {
+            TransparencyCommand::ResumeEarlierBranch { tree_times, .. } => tree_times.clone(),
+            _ => Default::default(),
+        };
         self.transparency.apply(command, self.version)?;
         if !was_suspended || self.transparency.is_suspended() || !self.lineage.has_eras() {
             return Ok(());
         }
         let get_tree = |log: &Transparency, shard: ShardId| log.get_trees(shard).get_latest();
-        let trees =
-            self.shards.iter().map(|shard| (get_tree(&self.transparency, shard.id), get_tree(&previous, shard.id)));
         let (mut losses, mut surviving_time) = (Vec::new(), None);
-        for (surviving, logged) in trees {
-            let times = (surviving.map(|link| link.time_ns), logged.map(|link| link.time_ns));
+        for shard in self.shards.iter().map(|shard| shard.id) {
+            let (surviving, logged) = (get_tree(&self.transparency, shard), get_tree(&previous, shard));
+            // A tree that the log does not continue still shows that the shard's records of its time have survived.
+            let other_time = other_tree_times.get(&shard).map(|time| time.saturating_add(MAX_ROUND_DELAY_NS));
+            let times = (surviving.map(|link| link.time_ns).max(other_time), logged.map(|link| link.time_ns));
             let is_shorter = surviving.map(|link| link.log_position) < logged.map(|link| link.log_position);
             losses.extend((is_shorter && times.0 < times.1).then_some(times));
             surviving_time = surviving_time.max(times.0);

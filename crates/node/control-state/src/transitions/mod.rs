@@ -11,6 +11,7 @@ mod imported_logs;
 mod imported_robots;
 mod imports;
 mod lineage;
+mod lost_history;
 mod lost_revocations;
 mod moves;
 mod nodes;

@@ -65,7 +65,7 @@ pub struct StreamCursor {
     pub(super) origin_checksum: u32,
     /// The control state of the last batch. A rollback keeps the origin, but loses that state.
     pub(super) head: EraMark,
-    /// The number of the control state's gaps that have been reported.
+    /// The control state's gaps up to this id have been reported.
     pub(super) gap_count: u32,
     /// Events that were received earlier are not delivered.
     pub(super) min_receipt_ns: i64,
@@ -93,7 +93,7 @@ impl StreamCursor {
             fleet_checksum: compute_fleet_checksum(state),
             origin_checksum: compute_origin_checksum(state),
             head: state.get_head(),
-            gap_count: state.list_gaps().len() as u32,
+            gap_count: state.get_last_gap_id(),
             finding_count: state.findings.len(),
             min_receipt_ns,
             next_index,

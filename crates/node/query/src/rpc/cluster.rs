@@ -31,15 +31,7 @@ impl Cluster {
     /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest, and
     /// no later one is known outside the cluster.
     pub(crate) async fn confirm_state(&self) -> bool {
-        // Either state can lack robots that have recorded.
-        let is_incomplete = || {
-            let state = self.control.get_state();
-            state.is_being_restored() || state.find_open_gap().is_some()
-        };
-        let is_current = !is_incomplete() && self.confirm_for_answers().await;
-        // The check of the era also commits the lost history's expiries, which even an unconfirmed answer enforces.
-        let needs_check = is_current || self.control.get_state().find_open_gap().is_some();
-        needs_check && self.control.confirm_lineage().await && is_current && !is_incomplete()
+        self.control.confirm_history(self.confirm_for_answers().await).await
     }
 
     /// Returns whether a majority of the voters is live, so that this node is not cut off.

@@ -9,7 +9,7 @@ use cbb_api::audit::{AuditEntryInfo, AuditList, UnverifiedPeriodInfo};
 use cbb_api::window::format_time;
 use cbb_consensus::ControlError;
 use cbb_control_state::{AuditHead, ControlState, GapCause, GapSummary};
-use cbb_format::{FindingKind, Hash, NodeId};
+use cbb_format::{Hash, NodeId};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -113,6 +113,9 @@ async fn fetch_statements(
     let election_timeout = if unreachable_nodes.len() > 1 { Duration::ZERO } else { ELECTION_TIMEOUT };
     if let Err(error) = confirm_version(copies, election_timeout).await {
         problems.push(format!("the list of chains may be out of date: {error}"));
+    } else if !copies.control.confirm_lineage().await {
+        problems
+            .push("no node has read the archive since a majority started, so a rollback can have lost entries".into());
     }
     (statements, unreachable_nodes)
 }
@@ -131,6 +134,7 @@ fn list_longest_heads(state: &ControlState, statements: &BTreeMap<NodeId, Statem
 /// Describes the parts of `times` for which the control state may have lost heads, so that no chain shows the loss.
 fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<String> {
     let mut problems = Vec::new();
+    // Audit entries leave no position, so a restore can lose some without a gap.
     for restoration in &state.restorations {
         let start = restoration.backup_time.saturating_sub(COMMIT_DELAY_NS);
         if start <= *times.end() && *times.start() <= restoration.time {
@@ -138,8 +142,7 @@ fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<Str
             problems.push(format!("the cluster was restored, so entries from {start} to {end} may be missing"));
         }
     }
-    let latest_refusal = state.findings.find_latest(FindingKind::WitnessRefusal);
-    if let Some(refusal) = latest_refusal.filter(|finding| *times.start() <= finding.reported_at) {
+    if let Some(refusal) = state.find_unjudged_refusal().filter(|finding| *times.start() <= finding.reported_at) {
         problems.push(format!(
             "entries before {} may have been rolled back, because {}",
             format_time(refusal.reported_at),
