@@ -33,8 +33,7 @@ impl ControlState {
     }
 
     fn list_merge_commands(&self, superseded: &Self, recovers_shards: bool) -> Vec<Command> {
-        // No version may have a revocation without its heads.
-        let mut commands = self.revocation_heads.list_add_commands(superseded.revocation_heads.iter());
+        let mut commands = self.list_lost_revocations(superseded);
         for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
             if self.transparency.settings.keys.iter().all(|key| key.verifier_key != verifier_key) {
                 let change = LogSettingsChange::AddRetiredKey { verifier_key, recorder_key };
@@ -90,14 +89,11 @@ impl ControlState {
         commands
     }
 
-    /// Returns the command that revokes or spends the token `old`, if this state still accepts it.
+    /// Returns the command that spends the token `old`, if this state still accepts it.
     fn create_token_command(&self, old: &AccessToken) -> Option<Command> {
-        let (digest, known) =
-            (old.digest, self.access.tokens.get(&old.digest).filter(|token| token.revoked_at.is_none())?);
-        Some(Command::Access(match old.revoked_at {
-            Some(time) => AccessCommand::RevokeToken { digest, time },
-            None => AccessCommand::UseToken { digest, public_key: old.used_by.filter(|_| known.used_by.is_none())? },
-        }))
+        let (digest, public_key) = (old.digest, old.used_by.filter(|_| old.revoked_at.is_none())?);
+        self.access.tokens.get(&digest).filter(|known| known.revoked_at.is_none() && known.used_by.is_none())?;
+        Some(Command::Access(AccessCommand::UseToken { digest, public_key }))
     }
 
     /// Returns the command that adds `old`, under a derived name if another hold has taken its own.

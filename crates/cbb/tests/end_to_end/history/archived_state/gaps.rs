@@ -13,7 +13,7 @@ fn save_data_directory(cluster: &TestCluster, index: usize) {
     copy_files(directory, &directory.with_extension("old"));
 }
 
-async fn list_gap_states(cluster: &TestCluster) -> Vec<String> {
+pub(super) async fn list_gap_states(cluster: &TestCluster) -> Vec<String> {
     let list = cluster.run("gap list --format json").await.parse_json();
     list_field(&list["gaps"], "state").into_iter().map(str::to_owned).collect()
 }
@@ -214,6 +214,12 @@ async fn has_pending_import(cluster: &TestCluster) -> bool {
     let output = cluster.run("status").await;
     assert!(output.stdout.contains("Robots"), "{output:?}");
     output.stdout.contains("abandon-import")
+}
+
+pub(super) async fn import_old_directories(cluster: &TestCluster) {
+    for index in 0..3 {
+        import_old_directory(cluster, index).await;
+    }
 }
 
 async fn import_old_directory(cluster: &TestCluster, index: usize) {

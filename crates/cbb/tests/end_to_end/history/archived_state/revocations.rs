@@ -1,5 +1,6 @@
 //! Credentials whose revocation a rollback has undone.
 
+use super::gaps::import_old_directories;
 use super::*;
 use crate::history::identity::wait_for_problem;
 
@@ -76,6 +77,16 @@ async fn administrator_gets_no_keys_and_no_lasting_token_while_the_archive_is_un
     let is_refused =
         async || cluster.run("token list --config second.toml").await.stderr.contains("revoked").then_some(());
     wait_until("the derived tokens are revoked", is_refused).await;
+    cluster.run("token list --config derived.toml").await.assert_error(1, "revoked");
+}
+
+#[tokio::test]
+async fn import_revokes_the_tokens_that_a_revoked_administrator_has_created() {
+    let cluster = start_with_robots(NO_ARCHIVE, &[]).await;
+    revoke_administrator_after_snapshot(&cluster).await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    create_administrator(&cluster, "derived", "--config former.toml").await.assert_success();
+    import_old_directories(&cluster).await;
     cluster.run("token list --config derived.toml").await.assert_error(1, "revoked");
 }
 

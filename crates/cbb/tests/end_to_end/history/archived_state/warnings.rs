@@ -1,22 +1,11 @@
 //! What lists, the audit log, the stream and bundles say about a history that was lost, or that has returned.
 
+use super::gaps::{import_old_directories, list_gap_states};
 use super::*;
 use crate::history::identity::wait_for_problem;
 use crate::stream::{RunningTail, run_tail};
 
 const UNCONFIRMED_WARNING: &str = "could not confirm that its registry is current";
-
-async fn import_old_directories(cluster: &TestCluster) {
-    for index in 0..3 {
-        let directory = cluster.nodes.get_node_data_directory(index).with_extension("old");
-        cluster.run(&format!("node import {}", directory.display())).await.assert_success();
-    }
-}
-
-async fn list_gap_states(cluster: &TestCluster) -> Vec<String> {
-    let list = cluster.run("gap list --format json").await.parse_json();
-    list_field(&list["gaps"], "state").into_iter().map(str::to_owned).collect()
-}
 
 async fn assert_lists_warn(cluster: &TestCluster) {
     for command_line in ["robot list", "hold list", "token list", "findings"] {
