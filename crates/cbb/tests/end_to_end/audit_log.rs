@@ -272,14 +272,19 @@ async fn roll_back_isolated_machine() -> (TestCluster, jiff::Timestamp) {
     let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
     let copy = copy_first_disk(&cluster).await;
     let (cluster, query_time) = isolate_and_query(cluster).await;
+    roll_back_first_machine(&cluster, copy).await;
+    (cluster, query_time)
+}
+
+/// Kills all nodes, and gives the first one the data directory `copy` and no note of its single copies.
+async fn roll_back_first_machine(cluster: &TestCluster, copy: PathBuf) {
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
     std::fs::rename(copy, cluster.nodes.get_node_data_directory(0)).unwrap();
     _ = std::fs::remove_file(cluster.nodes.get_node_config(0).identity_file.with_added_extension("audit"));
-    (0..3).for_each(|index| set_faults(&cluster, index, Default::default()));
-    (cluster, query_time)
+    (0..3).for_each(|index| set_faults(cluster, index, Default::default()));
 }
 
 async fn start_nodes_in_turn(cluster: &TestCluster, indexes: [usize; 3]) {
@@ -306,6 +311,36 @@ async fn names_the_period_of_a_rolled_back_machine_whichever_node_starts_first()
         cluster.run(&command).await.assert_error(3, "no process of node-1 has attested its entries");
         cluster.run(&format!("audit --strict --from {}", jiff::Timestamp::now())).await.assert_success();
     }
+}
+
+#[tokio::test]
+async fn reports_a_machine_that_starts_from_before_its_last_attestation() {
+    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    let mark_path = cluster.nodes.get_node_config(0).identity_file.with_added_extension("attested");
+    let old_mark = wait_until("the node has attested", async || std::fs::read(&mark_path).ok()).await;
+    let stop_time = jiff::Timestamp::now();
+    let copy = copy_first_disk(&cluster).await;
+    // A listing takes the open period from the process itself, so only a backup shows what is committed.
+    wait_until("the second process has attested", async || {
+        let bytes = cluster.nodes.client().fetch_bytes(&cbb_api::Request::get("/v1/backup")).await.ok()?;
+        let state = cbb_server::operations::backup::Backup::decode(&bytes).unwrap().state;
+        let last_period = *state.audit_periods.get(cbb_format::NodeId(1)).last()?;
+        (last_period.from > stop_time.as_nanosecond() as i64).then_some(())
+    })
+    .await;
+    cluster.run("audit").await.assert_success();
+    let (cluster, query_time) = isolate_and_query(cluster).await;
+    roll_back_first_machine(&cluster, copy).await;
+    std::fs::write(&mark_path, old_mark).unwrap();
+    start_nodes_in_turn(&cluster, [0, 1, 2]).await;
+
+    let command = format!("audit --from {query_time} --to {query_time}");
+    let is_reported =
+        async || Some(cluster.run(&command).await).filter(|output| output.stderr.contains("earlier state"));
+    wait_until("the rollback is reported", is_reported)
+        .await
+        .assert_error(3, "node-1 has started from an earlier state");
+    cluster.run(&format!("audit --from {}", jiff::Timestamp::now())).await.assert_success();
 }
 
 #[tokio::test]

@@ -170,7 +170,8 @@ impl Attester {
 
     /// Commits the period up to now together with its heads, and returns whether that succeeded.
     async fn commit_period(&self, is_last: bool) -> bool {
-        if !(self.is_clock_confirmed)() {
+        let machine_mark = &self.copies.single_copy_file.machine_mark;
+        if !(self.is_clock_confirmed)() || !machine_mark.is_checked() {
             return false;
         }
         let is_draining = self.is_draining();
@@ -181,6 +182,9 @@ impl Attester {
                 return false;
             }
             commands.push(Command::Access(AccessCommand::AdvanceAuditHead(head)));
+        }
+        if !is_last || open_period.previous_end.is_none() {
+            machine_mark.advance(end_time).await;
         }
         let (node, period) = (self.copies.control.get_node_id(), open_period.close(end_time));
         commands

@@ -22,6 +22,7 @@ use crate::audit::single_copies::{CALL_TIMEOUT, is_head_committed};
 /// The action of the two entries that bound a gap. A listing shows them as a problem.
 pub(super) const GAP_ACTION: &str = "audit.gap";
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest time from the record of a departure to the change of the node's status.
 const DEPARTURE_DELAY_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
 
@@ -37,13 +38,35 @@ pub(super) struct Gap {
     /// For how long after `to` the departed node could serve.
     #[serde(default)]
     extension_ns: i64,
+    /// Whether the writer's machine was rolled back, so that it cannot tell if it had entries with one copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_rolled_back: bool,
 }
 
-/// Records a gap for each of `spans`, the single copies of earlier processes, that no node has any more.
+/// Records a gap since this node's last attestation, if its machine has started from a state before that.
+async fn record_machine_rollback(copies: &Copies, queue: &mpsc::Sender<QueuedAction>) {
+    let machine_mark = &copies.single_copy_file.machine_mark;
+    while !machine_mark.is_checked() && !copies.control.has_caught_up() {
+        sleep(CATCH_UP_POLL_INTERVAL).await;
+    }
+    let last_period = copies.control.get_state().audit_periods.get(copies.control.get_node_id()).last().copied();
+    if let Some(period) = last_period.filter(|period| machine_mark.precedes(period)) {
+        let (from, to) = (period.to, copies.platform.clock.get_wall_time().max(period.to));
+        let gap = Gap { from, to, departed_node: None, extension_ns: 0, is_rolled_back: true };
+        while record_gap(copies, queue, gap).await.is_err() {
+            sleep(CALL_TIMEOUT).await;
+        }
+    }
+    machine_mark.finish_check();
+}
+
+/// Records a gap for each of `spans`, the single copies of earlier processes, that no node has any more, and for
+/// a rollback that can have lost such spans.
 pub(super) async fn record_lost_spans(copies: &Copies, queue: &mpsc::Sender<QueuedAction>, spans: Vec<SingleCopySpan>) {
+    record_machine_rollback(copies, queue).await;
     for SingleCopySpan { from, head } in spans {
         if is_head_lost(copies, &head).await {
-            let gap = Gap { from, to: head.max_time, departed_node: None, extension_ns: 0 };
+            let gap = Gap { from, to: head.max_time, departed_node: None, extension_ns: 0, is_rolled_back: false };
             while record_gap(copies, queue, gap).await.is_err() {
                 sleep(CALL_TIMEOUT).await;
             }
@@ -70,7 +93,7 @@ async fn is_head_lost(copies: &Copies, head: &AuditHead) -> bool {
 async fn record_gap(copies: &Copies, queue: &mpsc::Sender<QueuedAction>, gap: Gap) -> Result<(), AuditError> {
     let name = get_node_name(&copies.control.get_state(), copies.control.get_node_id());
     let act = AuditedAction {
-        user: format!("node:{name}"),
+        user: cbb_control_state::format_node_principal(&name),
         role: cbb_control_state::Role::Administrator.as_str().to_owned(),
         action: GAP_ACTION.to_owned(),
         site: None,
@@ -111,7 +134,7 @@ pub(super) fn describe_gaps(
     gaps: BTreeSet<(Gap, NodeId)>,
     times: &RangeInclusive<i64>,
 ) -> Vec<String> {
-    let describe_gap = |(Gap { from, to, departed_node, extension_ns }, writer)| {
+    let describe_gap = |(Gap { from, to, departed_node, extension_ns, is_rolled_back }, writer)| {
         // A node that has returned has its entries, or records a gap itself.
         let mut changes =
             departed_node.and_then(|node| state.nodes.get(node)).into_iter().flat_map(|node| &node.status_history);
@@ -120,9 +143,13 @@ pub(super) fn describe_gaps(
         if has_returned || from > *times.end() || to < *times.start() {
             return None;
         }
-        let (node, cause) = departed_node.map_or((writer, "lost its disk"), |node| (node, "left the cluster"));
+        let (node, cause) = match departed_node {
+            Some(node) => (node, "was unreachable and then left the cluster"),
+            None if is_rolled_back => (writer, "has started from an earlier state of its machine"),
+            None => (writer, "was unreachable and then lost its disk"),
+        };
         let (name, from, to) = (get_node_name(state, node), format_time(from), format_time(to));
-        Some(format!("{name} was unreachable and then {cause}, so its entries from {from} to {to} may be missing"))
+        Some(format!("{name} {cause}, so its entries from {from} to {to} may be missing"))
     };
     gaps.into_iter().filter_map(describe_gap).collect()
 }

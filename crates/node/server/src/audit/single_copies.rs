@@ -2,6 +2,8 @@
 //!
 //! The file outlives the data directory, so it shows their loss without any observation by a peer.
 
+mod machine_mark;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +14,8 @@ use cbb_format::{FleetId, Hash};
 use cbb_platform::{Platform, WorkClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use machine_mark::MachineMark;
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,6 +36,8 @@ pub(crate) struct SingleCopyFile {
     spans: Mutex<Spans>,
     /// Held during a write, also after its timeout.
     write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Shows whether the file has been rolled back.
+    pub(super) machine_mark: MachineMark,
 }
 
 impl SingleCopyFile {
@@ -50,7 +56,8 @@ impl SingleCopyFile {
             _ => Vec::new(),
         };
         let spans = Mutex::new(spans.into_iter().map(|span| (span.head.chain, span)).collect());
-        Self { platform, path, fleet, spans, write_lock: Arc::default() }
+        let machine_mark = MachineMark::open(platform.clone(), path.with_extension("attested"), fleet).await;
+        Self { platform, path, fleet, spans, write_lock: Arc::default(), machine_mark }
     }
 
     pub(super) fn list_spans(&self) -> Vec<SingleCopySpan> {
