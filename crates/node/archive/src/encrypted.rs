@@ -2,27 +2,43 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
 use cbb_platform::{Platform, WorkClass};
 
 use crate::objects::Objects;
+use crate::series::{DELETIONS_PER_CHECK, Series, get_original_path};
 use crate::{ArchiveError, Backend};
 
 /// The version of an object whose contents have had only one format.
 const FIRST_VERSION: u8 = 2;
 const MIRROR_ID: u64 = 0;
+/// The directories that are a [`Series`]: the markers of positions, and the copies of the control state.
+const SERIES_DIRECTORIES: [&str; 2] = ["positions", "control"];
+const ROTATION_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// A series, and the state of its rotations in this process.
+struct RotatedSeries {
+    series: Series,
+    /// The deletions since the last check.
+    deletion_count: AtomicUsize,
+    rotation_lock: Arc<tokio::sync::Mutex<()>>,
+}
 
 /// Returns the associated data of an object. Later versions authenticate their number too.
 fn create_aad(path: &str, version: u8) -> Aad<Vec<u8>> {
+    let path = get_original_path(path);
     Aad::from([path.as_bytes(), if version == FIRST_VERSION { &[] } else { std::slice::from_ref(&version) }].concat())
 }
 
-/// Reads and writes encrypted objects in a shared archive. An object is valid only at its own path.
+/// Reads and writes encrypted objects in a shared archive. An object is valid only at its own path, in any generation.
 pub struct EncryptedObjects {
     platform: Platform,
-    objects: Objects,
+    objects: Arc<Objects>,
+    series: [Arc<RotatedSeries>; 2],
     key: Arc<LessSafeKey>,
 }
 
@@ -38,7 +54,12 @@ impl EncryptedObjects {
         let key = cbb_crypto::sha256(&[b"cbb archive encryption key v1\0", secret]);
         let key = Arc::new(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("a digest has 32 bytes")));
         let is_shared = backend.is_shared();
-        is_shared.then(|| Self { platform, objects: Objects::new(backend, get_archive_id, Default::default()), key })
+        let objects = Arc::new(Objects::new(backend, get_archive_id, Default::default()));
+        let series = SERIES_DIRECTORIES.map(|directory| {
+            let (series, deletion_count) = (Series::new(directory), DELETIONS_PER_CHECK.into());
+            Arc::new(RotatedSeries { series, deletion_count, rotation_lock: Arc::default() })
+        });
+        is_shared.then_some(Self { platform, objects, series, key })
     }
 
     /// Like [`Self::new`], for a second store. No cluster adopts that, so its marker has a fixed id.
@@ -75,7 +96,11 @@ impl EncryptedObjects {
         };
         let bytes = self.platform.run_blocking(WorkClass::Repair, encrypt).await;
         let byte_count = bytes.len();
-        self.objects.write_verified(path, bytes).await.map(|_| byte_count)
+        match self.find_series_file(&path) {
+            Some((series, name)) => drop(series.series.write_file(&self.objects, name, bytes.into()).await?),
+            None => drop(self.objects.write_verified(path, bytes).await?),
+        }
+        Ok(byte_count)
     }
 
     /// Returns the contents of `path`, or nothing if every version is missing or not authentic. It makes a noncurrent
@@ -121,15 +146,44 @@ impl EncryptedObjects {
         Ok(Vec::from_iter(paths))
     }
 
-    /// Like [`EncryptedObjects::list`], for a series whose older objects are deleted on purpose. Of the deleted
-    /// ones, it returns at most `deleted_count`, which sort after all others.
+    /// Like [`EncryptedObjects::list`], for a directory whose older objects are deleted on purpose. Of the deleted
+    /// markers or copies of the control state, it returns at most `deleted_count`, whose names sort after all others.
     pub async fn list_series(&self, prefix: &str, deleted_count: usize) -> Result<Vec<String>, ArchiveError> {
-        let mut paths = self.objects.list(prefix, None).await?;
-        let start = paths.last().map(|path| &path[prefix.len() + 1..]);
-        let deleted = BTreeSet::from_iter(self.objects.list_noncurrent_paths(prefix, start).await?);
-        let skipped_count = deleted.len().saturating_sub(deleted_count);
-        paths.extend(deleted.into_iter().skip(skipped_count));
-        Ok(paths)
+        let Some(series) = self.find_series(prefix) else { return self.objects.list(prefix, None).await };
+        self.start_rotation(series, deleted_count);
+        series.series.list_paths(&self.objects, deleted_count).await
+    }
+
+    fn find_series(&self, directory: &str) -> Option<&Arc<RotatedSeries>> {
+        self.series.iter().find(|series| series.series.get_directory() == directory)
+    }
+
+    /// Returns the series of the file at `path`, and the file's name.
+    fn find_series_file<'a>(&self, path: &'a str) -> Option<(&Arc<RotatedSeries>, &'a str)> {
+        let (directory, name) = path.rsplit_once('/')?;
+        Some((self.find_series(directory)?, name))
+    }
+
+    /// Rotates `series` as often as is due. That is a task of its own, because the first rotation in a bucket that an
+    /// earlier release has filled can outlast the timeout of any listing.
+    fn start_rotation(&self, series: &Arc<RotatedSeries>, deleted_count: usize) {
+        let deletion_count = series.deletion_count.load(Ordering::Relaxed);
+        if deletion_count < DELETIONS_PER_CHECK || !self.objects.can_have_versions() {
+            return;
+        }
+        let Ok(guard) = series.rotation_lock.clone().try_lock_owned() else { return };
+        let (series, objects) = (series.clone(), self.objects.clone());
+        tokio::spawn(async move {
+            let result = async {
+                while series.series.rotate_if_due(&objects, deleted_count).await? {}
+                Ok::<_, ArchiveError>(series.deletion_count.fetch_sub(deletion_count, Ordering::Relaxed))
+            };
+            if let Err(error) = result.await {
+                tracing::warn!(%error, directory = series.series.get_directory(), "cannot start a new generation");
+                tokio::time::sleep(ROTATION_RETRY_DELAY).await;
+            }
+            drop(guard);
+        });
     }
 
     /// Writes the archive's identity marker again if a delete marker hides it.
@@ -139,6 +193,9 @@ impl EncryptedObjects {
 
     /// Deletes the object at `path`, if there is one.
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
+        if let Some((series, _)) = self.find_series_file(&get_original_path(path)) {
+            series.deletion_count.fetch_add(1, Ordering::Relaxed);
+        }
         self.objects.delete(path).await
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_format::{SequenceSet, ShardId, StreamKey};
+use cbb_format::{SequenceSet, ShardId, StreamKey, Timestamp};
 use cbb_storage::cold::Extent;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -220,11 +220,19 @@ impl GarbageCollector {
         let Some(now) = self.node.cluster.get_confirmed_time() else {
             return Ok(0);
         };
+        let cutoff = now.earliest.saturating_sub(MIN_ORPHAN_AGE_NS);
+        let deleted_count = self.delete_orphans_before(shard, cutoff).await?;
+        // A full archive must not fail a pass that has freed some of it.
+        if let Err(error) = self.upload_markers.rotate_markers(shard.id, cutoff).await {
+            tracing::warn!(%error, shard = %shard.id, "cannot start a new generation of upload markers");
+        }
+        Ok(deleted_count)
+    }
+
+    async fn delete_orphans_before(&self, shard: &ShardView, cutoff: Timestamp) -> Result<u64, ArchiveError> {
         let mut markers = Vec::new();
         for source in [vec![shard.id], self.catalog.list_forgotten_shards().await?].concat() {
-            markers.extend(
-                self.upload_markers.list_old_markers(source, now.earliest.saturating_sub(MIN_ORPHAN_AGE_NS)).await?,
-            );
+            markers.extend(self.upload_markers.list_old_markers(source, cutoff).await?);
         }
         if markers.is_empty() {
             return Ok(0);
@@ -238,7 +246,7 @@ impl GarbageCollector {
         let mut deleted_count = 0;
         for marker in markers {
             if committed.contains(&marker.object_id) {
-                self.node.objects.delete(&marker.to_path()).await?;
+                self.upload_markers.delete_marker(marker).await?;
             } else {
                 self.upload_markers.delete_upload(marker).await?;
                 deleted_count += 1;

@@ -10,6 +10,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `local_node`, `watchdog` | The store, the objects and the cluster, and the detection of stalls |
+//! | `series` | Directories of short-lived files, whose listings must not pass over all deleted ones |
 //! | `repair`, `identity` | Parity and repairs of single objects, and the archive's id |
 //! | `catalog`, `orphans`, `catalog_repair` | Catalogue entries, upload markers, and their comparison with the objects |
 //! | `loss_detection`, `import`, `garbage` | Which extents the index has, and which objects nothing refers to |
@@ -61,6 +62,7 @@ mod salts;
 mod schedule;
 mod scrub;
 mod seeds;
+mod series;
 mod stalled_objects;
 mod stats;
 mod unit_reader;

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use self::links::ObjectLinks;
+use self::links::{ObjectLinks, remove_links};
 use crate::direct_upload::upload_directly;
 use crate::stalled_objects::StalledObjects;
 use crate::versions::VersionListing;
@@ -93,6 +93,7 @@ pub(crate) struct Objects {
     silence_start: Mutex<Option<Instant>>,
     stalled_objects: StalledObjects,
     links: Option<Arc<ObjectLinks>>,
+    link_directory: Option<PathBuf>,
     /// Grows with each step of a pass, an import or a scrub.
     pub progress_count: AtomicU64,
 }
@@ -113,6 +114,7 @@ impl Objects {
             silence_start: Mutex::default(),
             stalled_objects: StalledObjects::default(),
             links: None,
+            link_directory: None,
             progress_count: AtomicU64::default(),
         }
     }
@@ -120,9 +122,10 @@ impl Objects {
     /// Keeps hard links to the objects of a shared directory in `link_directory`.
     pub fn with_links(self, link_directory: Option<PathBuf>) -> Self {
         let object_directory = self.backend.get_file_path(OBJECTS_PREFIX).filter(|_| self.backend.is_shared());
-        let links =
-            object_directory.zip(link_directory).map(|(objects, links)| ObjectLinks::new(objects, links).into());
-        Self { links, ..self }
+        let links = object_directory
+            .zip(link_directory.clone())
+            .map(|(objects, links)| ObjectLinks::new(objects, links).into());
+        Self { links, link_directory, ..self }
     }
 
     async fn run_on_links<T: Send + 'static>(&self, job: impl FnOnce(&ObjectLinks) -> T + Send + 'static) -> Option<T> {
@@ -130,14 +133,20 @@ impl Objects {
         tokio::task::spawn_blocking(move || job(&links)).await.ok()
     }
 
-    /// Brings the hard links up to date, unless the archive's marker is absent.
+    /// Brings the hard links up to date, unless the archive's marker is absent. A bucket has none.
     pub async fn update_links(&self) {
-        let marker = (self.get_archive_id)().and_then(|id| self.backend.get_file_path(&get_marker_path(id)));
-        let Some(marker) = marker else { return };
-        if let Some(Err(error)) = self.run_on_links(move |links| links.update_links(&marker)).await
+        let Some(id) = (self.get_archive_id)() else { return };
+        let result = match (self.backend.get_file_path(&get_marker_path(id)), self.link_directory.clone()) {
+            (Some(marker), _) => self.run_on_links(move |links| links.update_links(&marker)).await,
+            (None, Some(directory)) if directory.exists() && self.check_location().await.is_ok() => {
+                tokio::task::spawn_blocking(move || remove_links(&directory)).await.ok()
+            }
+            (None, _) => None,
+        };
+        if let Some(Err(error)) = result
             && error.kind() != std::io::ErrorKind::NotFound
         {
-            tracing::warn!(%error, "cannot link the archive's objects into the data directory");
+            tracing::warn!(%error, "cannot update the links to the archive's objects in the data directory");
         }
     }
 
@@ -284,6 +293,11 @@ impl Objects {
     /// Whether `object` or its current version exists in the backend, whichever archive that is.
     pub async fn has_object(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
         Ok(self.get_metadata(object).await?.is_some())
+    }
+
+    /// As [`Objects::has_object`], for the current version of `path`.
+    pub async fn has_path(&self, path: &str) -> Result<bool, ArchiveError> {
+        self.has_object(&ObjectName::new_current(path)).await
     }
 
     /// Like [`Objects::has_object`], and fails if the object is absent from a backend that is not the cluster's archive.
@@ -444,6 +458,18 @@ impl Objects {
         Ok(Some(listing.noncurrent.iter().filter(|version| !is_current(version)).count()))
     }
 
+    /// Returns the number of delete markers in the first page of the versions below `prefix`.
+    pub async fn count_first_deletions(&self, prefix: &str) -> Result<usize, ArchiveError> {
+        let Some(lister) = self.backend.get_version_lister() else { return Ok(0) };
+        let result = lister.count_first_deletions(&format!("{prefix}/")).await;
+        result.map_err(|error| describe_failure("list the versions of", prefix, format!("{error:#}")))
+    }
+
+    /// Whether the store can keep delete markers.
+    pub fn can_have_versions(&self) -> bool {
+        self.backend.get_version_lister().is_some()
+    }
+
     /// Whether the archive's marker has a version.
     pub async fn is_versioned(&self) -> Result<bool, ArchiveError> {
         let Some(path) = (self.get_archive_id)().map(get_marker_path) else { return Ok(false) };
@@ -492,21 +518,26 @@ impl Objects {
 
     /// Returns the paths below `prefix`, or those that sort after `prefix/start`, from all pages, in order.
     pub async fn list(&self, prefix: &str, start: Option<&str>) -> Result<Vec<String>, ArchiveError> {
-        self.list_matching(prefix, start, |_| true).await
+        self.check_location().await?;
+        Ok(self.list_unchecked(prefix, start).await?.into_keys().collect())
     }
 
     /// Returns the paths below `prefix` that were written before `cutoff`, by the store's clock.
     pub async fn list_modified_before(&self, prefix: &str, cutoff: Timestamp) -> Result<Vec<String>, ArchiveError> {
-        self.list_matching(prefix, None, |modified_s| modified_s < cutoff / NANOSECONDS_PER_SECOND).await
+        self.check_location().await?;
+        let times = self.list_unchecked(prefix, None).await?.into_iter();
+        Ok(times
+            .filter(|(_, modified_s)| *modified_s < cutoff / NANOSECONDS_PER_SECOND)
+            .map(|(path, _)| path)
+            .collect())
     }
 
-    async fn list_matching(
+    /// Like [`Objects::list`], with each time of modification in seconds, and for whichever archive the backend is.
+    pub async fn list_unchecked(
         &self,
         prefix: &str,
         start: Option<&str>,
-        accepts_time: impl Fn(i64) -> bool + Sync,
-    ) -> Result<Vec<String>, ArchiveError> {
-        self.check_location().await?;
+    ) -> Result<BTreeMap<String, i64>, ArchiveError> {
         let (prefix_path, mut times) = (Path::from(prefix), BTreeMap::<String, i64>::new());
         let store = self.backend.get_store().await.map_err(|error| describe_failure("list", prefix, error))?;
         // SeaweedFS lists nothing after an offset that names the directory itself.
@@ -521,7 +552,7 @@ impl Objects {
         let last_path = times.keys().next_back().cloned().or(start.map(|start| format!("{prefix}/{start}")));
         let remainder = self.list_versions(&format!("{prefix}/"), last_path.as_deref()).await?;
         times.extend(remainder.unwrap_or_default().current);
-        Ok(times.into_iter().filter(|(_, modified_s)| accepts_time(*modified_s)).map(|(path, _)| path).collect())
+        Ok(times)
     }
 
     /// Returns the names of the directories directly below `prefix`.

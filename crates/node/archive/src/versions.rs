@@ -91,23 +91,33 @@ impl VersionLister {
         self.send_request(url).await
     }
 
+    /// Returns the page after the key and the version id of `markers`, or nothing without the permission.
+    async fn read_page(&self, prefix: &str, markers: &[String; 2]) -> anyhow::Result<Option<Page>> {
+        let mut url = self.bucket_url.clone();
+        let parameters = ["key-marker", "version-id-marker"].into_iter().zip(markers);
+        (url.query_pairs_mut().extend_pairs([("versions", ""), ("prefix", &format!("{}{prefix}", self.key_prefix))]))
+            .extend_pairs(parameters.filter(|(_, marker)| !marker.is_empty()));
+        match self.send_with_retries(&url).await? {
+            (StatusCode::OK, body) => Ok(Some(quick_xml::de::from_reader(&body[..])?)),
+            (StatusCode::FORBIDDEN, _) => Ok(None),
+            // A store without the call has no versions.
+            (StatusCode::NOT_IMPLEMENTED | StatusCode::METHOD_NOT_ALLOWED, _) => Ok(Some(Page::default())),
+            (status, body) => anyhow::bail!("status {status}: {}", String::from_utf8_lossy(&body)),
+        }
+    }
+
+    /// Returns the number of delete markers in the first page of the paths that start with `prefix`.
+    pub async fn count_first_deletions(&self, prefix: &str) -> anyhow::Result<usize> {
+        Ok(self.read_page(prefix, &Default::default()).await?.map_or(0, |page| page.delete_markers.len()))
+    }
+
     /// Returns the versions whose paths start with `prefix` and sort after `start`, or nothing without the permission.
     pub async fn list_versions(&self, prefix: &str, start: Option<&str>) -> anyhow::Result<Option<VersionListing>> {
         let get_key = |path: &str| format!("{}{path}", self.key_prefix);
         let (mut listing, mut deleted_keys) = (VersionListing::default(), BTreeSet::new());
         let mut markers = [start.map(get_key).unwrap_or_default(), String::new()];
         loop {
-            let mut url = self.bucket_url.clone();
-            let parameters = ["key-marker", "version-id-marker"].into_iter().zip(&markers);
-            (url.query_pairs_mut().extend_pairs([("versions", ""), ("prefix", &get_key(prefix))]))
-                .extend_pairs(parameters.filter(|(_, marker)| !marker.is_empty()));
-            let page: Page = match self.send_with_retries(&url).await? {
-                (StatusCode::OK, body) => quick_xml::de::from_reader(&body[..])?,
-                (StatusCode::FORBIDDEN, _) => return Ok(None),
-                // A store without the call has no versions.
-                (StatusCode::NOT_IMPLEMENTED | StatusCode::METHOD_NOT_ALLOWED, _) => Page::default(),
-                (status, body) => anyhow::bail!("status {status}: {}", String::from_utf8_lossy(&body)),
-            };
+            let Some(page) = self.read_page(prefix, &markers).await? else { return Ok(None) };
             deleted_keys
                 .extend(page.delete_markers.into_iter().filter(|marker| marker.is_latest).map(|marker| marker.key));
             for Version { key, version_id, is_latest, last_modified } in page.versions {

@@ -313,7 +313,8 @@ impl ShardWriter<'_> {
             }
             if self.get_upload_age_ns() >= COMMIT_TIMEOUT_NS {
                 let reason = "the first upload is so old that it may be deleted as an orphan".into();
-                return Err(ArchiveError::Request { operation: "commit", path: self.markers[0].to_path(), reason });
+                let path = get_object_path(self.shard.id, self.markers[0].object_id);
+                return Err(ArchiveError::Request { operation: "commit", path, reason });
             }
             // Even a request that fails may have created the entry.
             let markers = std::mem::take(&mut self.markers);
@@ -321,7 +322,7 @@ impl ShardWriter<'_> {
             self.parent.committed_expiries.lock().extend(plan.map(|_| (self.shard.id, catalog_digest)));
             drop(expiry_guard);
             for marker in markers {
-                self.parent.node.objects.delete(&marker.to_path()).await?;
+                self.parent.upload_markers.delete_marker(marker).await?;
             }
         }
         // Without a shared archive every replica deletes the same events, and one counts them.

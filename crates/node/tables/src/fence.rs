@@ -8,8 +8,9 @@ use cbb_archive::PlainObjects;
 
 use crate::TableError;
 
-fn get_staging_prefix(site_prefix: &str) -> String {
-    format!("{site_prefix}/_staging")
+/// It is outside the table, whose listings would otherwise pass over the delete marker of each staged file.
+fn get_staging_directory(site_prefix: &str) -> String {
+    format!("staging/{}", site_prefix.replace('%', "="))
 }
 
 /// Replaces the file at `path` by `bytes`, if `confirm` returns true after their upload. Returns the result of `confirm`.
@@ -21,8 +22,8 @@ pub(crate) async fn publish_file(
     bytes: Vec<u8>,
     confirm: impl Future<Output = Result<bool, TableError>>,
 ) -> Result<bool, TableError> {
-    let staging_path = format!("{}/{upload_id:016x}", get_staging_prefix(site_prefix));
-    objects.write(&staging_path, bytes).await?;
+    let (directory, name) = (get_staging_directory(site_prefix), format!("{upload_id:016x}"));
+    let staging_path = objects.write_temporary(&directory, &name, bytes).await?;
     let result = confirm.await;
     match result {
         Ok(true) => objects.rename(&staging_path, path).await?,
@@ -33,7 +34,7 @@ pub(crate) async fn publish_file(
 
 /// Fails each [`publish_file`] of the site that has started its confirmation and has not renamed its file.
 pub(crate) async fn cancel_publications(objects: &PlainObjects, site_prefix: &str) -> Result<(), TableError> {
-    Ok(objects.delete_prefix(&get_staging_prefix(site_prefix)).await?)
+    Ok(objects.delete_temporaries(&get_staging_directory(site_prefix)).await?)
 }
 
 #[cfg(test)]
@@ -63,6 +64,7 @@ mod tests {
             let result = publish_file(&objects, ("site", 1), path, b"kept and expired".into(), confirm).await;
             assert_eq!(result.ok(), (!is_confirmed).then_some(false));
             assert_eq!(objects.list("site").await.unwrap(), [(path.to_owned(), 4)]);
+            assert_eq!(objects.list("staging").await.unwrap(), []);
         }
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::TableError;
 use crate::components::Components;
+use crate::fence::cancel_publications;
 use crate::manifest::{Manifest, get_site_prefix, get_table_prefix};
 use crate::writer::SiteWriter;
 
@@ -81,7 +82,11 @@ impl Tables {
     /// Deletes the files of the table `name`, unless that table exists.
     pub async fn delete_files(&self, name: &str) -> Result<(), TableError> {
         self.0.control.confirm_version().await.map_err(|error| TableError::Control(error.to_string()))?;
-        if self.0.control.get_state().tables.get(name).is_none() {
+        let state = self.0.control.get_state();
+        if state.tables.get(name).is_none() {
+            for site in Vec::from_iter(state.sites.iter()) {
+                cancel_publications(self.0.get_objects()?, &get_site_prefix(name, &site.name)).await?;
+            }
             self.0.get_objects()?.delete_prefix(&get_table_prefix(name)).await?;
         }
         Ok(())

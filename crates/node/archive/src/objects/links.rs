@@ -109,6 +109,12 @@ impl ObjectLinks {
     }
 }
 
+/// Removes the links of a node whose archive has moved from a directory to a bucket. It blocks.
+pub(crate) fn remove_links(link_directory: &Path) -> io::Result<()> {
+    fs::remove_dir_all(link_directory)?;
+    fs::remove_file(link_directory.with_extension("inode"))
+}
+
 /// Makes `destination` hold a durable link to each of `objects` in `source`, and nothing else.
 fn link_objects(source: &Path, objects: &BTreeMap<OsString, u64>, destination: &Path) -> io::Result<()> {
     let links = list_inodes(destination)?;
