@@ -10,7 +10,12 @@ use cbb_replica::SubmitError;
 pub enum LogError {
     /// No replica returned a record, and at least one did not answer or is not up to date. A retry may succeed.
     #[error("log record {}:{} of shard {} is unavailable: {cause}", address.chain, address.sequence, address.shard)]
-    Unavailable { address: RecordAddress, cause: String },
+    Unavailable {
+        address: RecordAddress,
+        cause: String,
+        /// Whether a replica has found the record's only copy damaged in the archive. Only an operator can bring it back.
+        is_damaged: bool,
+    },
     /// Every replica is up to date and lacks a record.
     #[error("no replica of shard {} has log record {}:{}", address.shard, address.chain, address.sequence)]
     Lost { address: RecordAddress },

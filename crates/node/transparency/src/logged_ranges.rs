@@ -53,7 +53,7 @@ struct Boundary<T> {
 }
 
 fn is_permanent(error: &LogError) -> bool {
-    matches!(error, LogError::Lost { .. } | LogError::Corrupt(_))
+    matches!(error, LogError::Lost { .. } | LogError::Corrupt(_) | LogError::Unavailable { is_damaged: true, .. })
 }
 
 impl LogService {

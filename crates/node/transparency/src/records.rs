@@ -44,10 +44,24 @@ struct ReadSegment {
     epoch: u64,
 }
 
+/// Why a replica has not served a record.
+#[derive(Serialize, Deserialize)]
+struct ReadFailure {
+    cause: String,
+    /// As in [`LogError::Unavailable`].
+    is_damaged: bool,
+}
+
+impl From<String> for ReadFailure {
+    fn from(cause: String) -> Self {
+        Self { cause, is_damaged: false }
+    }
+}
+
 impl Rpc for ReadSegment {
     const METHOD: &'static str = "log.read_segment";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
-    type Response = Result<Option<Bytes>, String>;
+    type Response = Result<Option<Bytes>, ReadFailure>;
 }
 
 pub(crate) fn start(log_service: &Arc<LogService>) {
@@ -58,14 +72,15 @@ pub(crate) fn start(log_service: &Arc<LogService>) {
         };
         let was_up_to_date = is_up_to_date();
         let stream = StreamKey { robot, chain: address.chain, class: StreamClass::Sealed };
-        let page = log_service
-            .store
-            .read_records(&stream, SequenceRange::new(address.sequence, address.sequence), usize::MAX)
-            .await;
-        match page.map_err(|error| error.to_string())?.records.pop() {
+        let (store, sequences) = (&log_service.store, SequenceRange::new(address.sequence, address.sequence));
+        let describe = |error: cbb_storage::StoreError| ReadFailure {
+            cause: error.to_string(),
+            is_damaged: store.is_archive_damage(&error, &stream, sequences),
+        };
+        match store.read_records(&stream, sequences, usize::MAX).await.map_err(describe)?.records.pop() {
             Some(record) => Ok(Some(record.segment)),
             None if was_up_to_date && is_up_to_date() => Ok(None),
-            None => Err(format!("node {} is not up to date for epoch {epoch}", log_service.mesh.get_node_id())),
+            None => Err(format!("node {} is not up to date for epoch {epoch}", log_service.mesh.get_node_id()).into()),
         }
     });
 }
@@ -196,7 +211,7 @@ impl LogService {
             (!self.control.is_node_live(node), late_nodes.contains(node), node != self.mesh.get_node_id())
         });
         let call = |node| async move {
-            Some(self.mesh.call(node, request, READ_TIMEOUT).await.map_err(|error| error.to_string()).flatten())
+            Some(self.mesh.call(node, request, READ_TIMEOUT).await.map_err(|error| error.to_string().into()).flatten())
         };
         let has_segment = |replies: &[(_, _)]| replies.iter().any(|(_, reply)| matches!(reply, Ok(Some(_))));
         let mut error = LogError::Lost { address };
@@ -205,7 +220,8 @@ impl LogService {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Ok(None) => {}
                 Err(_) if self.control.is_declared_lost(node) => {}
-                Err(cause) => error = LogError::Unavailable { address, cause },
+                Err(_) if matches!(error, LogError::Unavailable { is_damaged: true, .. }) => {}
+                Err(ReadFailure { cause, is_damaged }) => error = LogError::Unavailable { address, cause, is_damaged },
             }
         }
         Err(error)

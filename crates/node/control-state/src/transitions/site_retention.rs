@@ -40,15 +40,6 @@ impl ControlState {
         sites.filter_map(|site| self.get_grace(site).get_end(&self.resolve_rules(site), time)).max()
     }
 
-    /// Returns about the latest receipt of an entry that retention has deleted, or `i64::MIN` if it has deleted none.
-    pub fn estimate_deleted_until(&self) -> i64 {
-        let all_rules = self.site_retention.values().map(|site| &site.rules).chain([&self.retention.rules]);
-        let ages = all_rules.flat_map(|rules| rules.type_max_ages.values().copied().chain(rules.default_max_age));
-        let min_age = i64::try_from(ages.min().unwrap_or(0)).unwrap_or(i64::MAX);
-        let min_age_ns = min_age.saturating_mul(cbb_format::NANOSECONDS_PER_SECOND);
-        self.retention.expiries.back().map_or(i64::MIN, |expiry| expiry.time.saturating_sub(min_age_ns))
-    }
-
     pub(crate) fn change_site_rules(&mut self, site: SiteId, change: &RetentionChange) -> Result<(), CommandError> {
         self.sites.get(site).ok_or_else(|| CommandError::not_found("site", site))?;
         let create_state = || SiteRetention { rules: Arc::default(), grace: self.retention_grace.clone() };

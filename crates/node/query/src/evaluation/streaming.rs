@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use cbb_evidence::{Interval, RobotRecord, SiteScope, StreamCriteria, StreamedEntries};
+use cbb_evidence::{CitedEntry, Interval, RobotRecord, SiteScope, StreamCriteria, StreamedEntries};
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet, StoredRecord, StreamClass};
 use futures::{StreamExt, stream};
 
@@ -26,8 +26,6 @@ const METADATA_ENTRY_BYTES: u64 = 80;
 const MAX_CONCURRENT_REQUESTS: u64 = 64;
 /// Exceeds the duration of a leaf of the log, with the uncertainty of its entries' times.
 const MOVE_MARGIN_NS: i64 = 60 * NANOSECONDS_PER_SECOND;
-/// The stitcher's verdicts are not used for a window this close to what retention has deleted.
-const EXPIRY_MARGIN_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
 /// A plan, and a replica's reply for it with the attached records.
 type PlannedStream = (RobotPlan, Option<(StreamReply, Vec<StoredRecord>)>);
@@ -35,6 +33,26 @@ type PlannedStream = (RobotPlan, Option<(StreamReply, Vec<StoredRecord>)>);
 /// Returns whether `plans` have enough entries for [`Loader::load_with_streams`].
 pub(crate) fn has_parts(plans: &[RobotPlan]) -> bool {
     plans.iter().map(RobotPlan::count_entries).sum::<u64>() > MAX_ENTRIES_FOR_DEEPER_CONTEXT
+}
+
+/// Returns the `targets` that retention has not reached. A target can have expired since a stitcher has confirmed it.
+fn remove_expired_targets(session: &QuerySession, mut targets: Vec<CitedEntry>) -> Vec<CitedEntry> {
+    let state = &session.state;
+    if state.expiry_set.is_empty() && state.imports.deferred_expiries.is_empty() {
+        // What a release without the expiry set has deleted is unknown until the next pass.
+        return if state.retention.expiries.is_empty() { targets } else { Vec::new() };
+    }
+    targets.sort_unstable();
+    let list_unexpired = |run: &[CitedEntry]| {
+        let (chain, _) = session.shards.find_cited_chain(&run[0])?;
+        let deleted = state.select_read_expiries(chain).get_chain(&chain).list_deleted_sequences();
+        Some(Vec::from_iter(run.iter().copied().filter(|target| !deleted.contains(target.sequence))))
+    };
+    targets
+        .chunk_by(|left, right| left.chain_prefix == right.chain_prefix)
+        .filter_map(list_unexpired)
+        .flatten()
+        .collect()
 }
 
 /// Asks a replica which entries of `plan` can be streamed, and for the other records.
@@ -135,12 +153,9 @@ impl Loader<'_> {
             Ok(confirmed)
         };
         let (confirmed, outputs) = futures::try_join!(receive_replies, self.run_first_round(receiver))?;
-        // A target that matched can have expired since.
-        let deleted_until = session.state.estimate_deleted_until();
-        if deleted_until.saturating_add(EXPIRY_MARGIN_NS) < self.header.selection.from {
-            self.target_statuses.extend(confirmed.into_iter().map(|entry| (entry, TargetStatus::Confirmed)));
-            self.target_statuses.sort_unstable();
-        }
+        let confirmed = remove_expired_targets(session, confirmed);
+        self.target_statuses.extend(confirmed.into_iter().map(|entry| (entry, TargetStatus::Confirmed)));
+        self.target_statuses.sort_unstable();
         let plans = self.finish_round(outputs).await?;
         self.load_plans(plans).await
     }

@@ -72,7 +72,8 @@ pub(crate) struct LeafScan {
     pub(super) held_count: u64,
     /// Whether a replica has scanned every entry, on the leaf's branch.
     pub(super) is_complete: bool,
-    /// Whether an up-to-date quorum lacks the rest of an incomplete leaf. In a reply, whether the store was readable.
+    /// Whether an up-to-date quorum lacks the rest of an incomplete leaf, or finds it damaged in the archive. In a reply,
+    /// whether the replica is certain of that.
     pub(super) is_confirmed: bool,
     byte_count: u64,
 }
@@ -153,7 +154,18 @@ impl Service {
     pub(crate) async fn scan_leaves(&self, request: ScanLeaves) -> Result<Vec<LeafScan>, ServiceError> {
         let (request, mut scans, mut byte_count) = (&Arc::new(request), Vec::new(), 0);
         let leaves = futures::stream::iter(request.leaves.clone());
-        let mut results = leaves.map(|leaf| self.scan_leaf(request, leaf)).buffered(MAX_CONCURRENT_LEAVES);
+        let scan_leaf = |leaf: LeafRange| async move {
+            match self.scan_leaf(request, leaf).await {
+                // The replicas share the archive, so none of them can read the leaf.
+                Err(ServiceError::Store(error))
+                    if self.store.is_archive_damage(&error, &leaf.stream, leaf.sequences) =>
+                {
+                    Ok(LeafScan { is_confirmed: true, ..LeafScan::default() })
+                }
+                result => result,
+            }
+        };
+        let mut results = leaves.map(scan_leaf).buffered(MAX_CONCURRENT_LEAVES);
         while byte_count < request.max_bytes
             && let Some(result) = results.next().await
         {

@@ -267,7 +267,7 @@ fn describe_missing_entries(reason: GapReason, robot: &Robot, stream: StreamKey,
     let (first, last) = (ranges[0].first, ranges[ranges.len() - 1].last);
     let cause = match reason {
         GapReason::Expired => "retention has deleted events or payloads that can have matched",
-        _ => "the log lists events that no replica holds",
+        _ => "the log lists events that no replica holds intact",
     };
     StreamGap {
         robot: Some(robot.name.clone()),

@@ -68,6 +68,16 @@ impl Store {
         self.reader.get_archived_sequences(stream)
     }
 
+    /// Whether `error`, of a read of `sequences`, is damage of a shared archive, which no other replica can read either.
+    pub fn is_archive_damage(
+        &self,
+        error: &StoreError,
+        stream: &StreamKey,
+        sequences: cbb_format::SequenceRange,
+    ) -> bool {
+        matches!(error, StoreError::Corrupt { .. }) && self.get_archived_sequences(stream).overlaps(sequences)
+    }
+
     /// Whether this store needs data of a lower generation within the range of `extent`, on any branch.
     pub fn has_lower_generation(&self, extent: &Extent) -> bool {
         let catalog = self.reader.tables.streams.get_catalog();
