@@ -150,15 +150,15 @@ fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandRe
             HumanCount(sum_counter(status, |node| node.held_entries)),
         ))?,
     }
-    let holds = std::collections::BTreeMap::from_iter(status.nodes.iter().flat_map(|node| &node.holds));
+    let mut holds = std::collections::BTreeMap::<_, Option<&String>>::new();
+    for (name, cause) in status.nodes.iter().flat_map(|node| &node.holds) {
+        holds.entry(name).and_modify(|known| *known = known.or(cause.as_ref())).or_insert(cause.as_ref());
+    }
     if !holds.is_empty() && matches!(format, ListFormat::Table) {
         print_line(format!("The holds are {:?}; `cbb hold list` shows them.", Vec::from_iter(holds.keys())))?;
     }
-    for (name, _) in holds.iter().filter(|(_, has_lost_entries)| ***has_lost_entries) {
-        eprintln!(
-            "warning: hold {name:?} keeps every entry of the fleet that can precede its end, because entries of its \
-             window are lost and can cite any of them"
-        );
+    for (name, cause) in holds.into_iter().filter_map(|(name, cause)| Some((name, cause?))) {
+        eprintln!("warning: hold {name:?} keeps every entry of the fleet that can precede its end, because {cause}");
     }
     for robot in std::collections::BTreeSet::from_iter(status.nodes.iter().flat_map(|node| &node.withheld_robots)) {
         eprintln!(

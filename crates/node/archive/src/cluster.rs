@@ -93,6 +93,11 @@ pub trait Cluster: Send + Sync {
         Ok(None)
     }
 
+    /// Precedes the primary's decision of what has expired in `shard`. It returns once the store has every saved record.
+    async fn prepare_decision(&self, _shard: &ShardView) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Returns the committed expiry set.
     fn get_expiry_set(&self) -> ExpirySet;
 

@@ -132,6 +132,11 @@ impl ExpiryDecider {
     /// that rewrites the shard from the resulting set, and the number of entries that holds keep.
     pub async fn commit_expiry(&self, shard: &ShardView, pass: &Pass) -> Result<(Pass, u64), ArchiveError> {
         let Some(plan) = &pass.retention else { return Ok((pass.clone(), 0)) };
+        // Without an archive each replica decides, and together they have every record.
+        if self.node.is_shared && shard.is_primary && plan.has_rule() && !pass.is_dry_run {
+            self.node.cluster.prepare_decision(shard).await.map_err(ArchiveError::Retention)?;
+            self.node.store.flush().await?;
+        }
         let update_plan = async || self.node.cluster.update_plan(plan).await.map_err(ArchiveError::Retention);
         let mut update = update_plan().await?;
         // A case that opens during the decision fails its commit. The quota of cases ends such a series.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cbb_causality::{ClockPolicy, Window, narrow_window};
 use cbb_format::{SequenceRange, SequenceSet, SourceList, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp};
-use cbb_storage::{StreamIndex, StreamStatus};
+use cbb_storage::{StoreError, StreamIndex, StreamStatus};
 
 use crate::local_node::LocalNode;
 use crate::retention::HeldEntries;
@@ -157,6 +157,32 @@ impl HoldFinder {
             && let Some(block) = self.node.store.find_first_block(stream, SequenceRange::ALL, is_unexpired).await?
         {
             self.hold_source_list(stream, &block, held).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the source list of the entries that follow each range of `deleted`. For example, those of a robot that has
+    /// moved to a site with a longer rule can be older than the cutoff.
+    pub async fn hold_following_source_lists(
+        &self,
+        stream: &StreamKey,
+        deleted: &SequenceSet,
+        held: &mut HeldEntries,
+    ) -> Result<(), ArchiveError> {
+        for start in deleted.get_ranges().iter().map(|range| range.last + 1) {
+            let hold_list = async {
+                for record in self.node.store.read_summaries(stream, SequenceRange::new(start, start)).await? {
+                    if record.range.sequences.first > 0 && !record.flags.intersects(SummaryFlags::EXPIRED) {
+                        self.hold_source_list(stream, &record, held).await?;
+                    }
+                }
+                Ok(())
+            };
+            match hold_list.await {
+                // A damaged extent must not stop the pass.
+                Err(ArchiveError::Store(StoreError::Corrupt { .. })) => {}
+                result => result?,
+            }
         }
         Ok(())
     }

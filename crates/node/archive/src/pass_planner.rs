@@ -90,10 +90,12 @@ impl PassPlanner {
         let cutoffs =
             expiry.get_ranges().iter().filter(|range| range.types.is_all()).map(|range| range.received_before);
         let (cutoff, mut held) = (cutoffs.max().unwrap_or(Timestamp::MIN), HeldEntries::default());
+        let deleted = expiry.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
         // The expiry set lacks the held entries, and no proof reads the headers of a payload segment.
         if stream.class != StreamClass::Payloads {
             held = self.hold_finder.find_held_entries(plan, &status).await?;
             self.hold_finder.hold_unexpired_source_list(&stream, cutoff, &mut held).await?;
+            self.hold_finder.hold_following_source_lists(&stream, &deleted, &mut held).await?;
             if let Some(sequences) = plan.kept_headers.get(&stream.chain) {
                 sequences.get_ranges().iter().for_each(|range| held.headers.insert(*range));
             }
@@ -121,7 +123,6 @@ impl PassPlanner {
         for (branch, sequences) in cold.into_iter().chain(self.node.store.list_hot_ranges(&stream, cutoff).await?) {
             branches.entry(branch).or_default().insert(sequences);
         }
-        let deleted = expiry.list_expired_sequences(&TypeSelection::all(), Timestamp::MIN);
         for mut sequences in branches.into_values() {
             // A hold keeps its own brackets. Any other range that the set lacks ends a run.
             let unexpired = sequences.subtract(&deleted);

@@ -49,7 +49,7 @@ pub struct RetentionPlan {
     /// The entries that the evaluations of holds have requested, and those whose headers show that a cited entry was
     /// lost in a restart.
     pub kept_headers: BTreeMap<ChainId, SequenceSet>,
-    /// Every entry that can precede this time is held, because the lost entries of a hold can cite any of them.
+    /// Every entry that can precede this time is held, because a hold lacks entries that can cite any of them.
     pub held_until: Option<Timestamp>,
     /// The entries that were reported as lost, and may return.
     pub losses: BTreeMap<ChainId, SequenceSet>,
@@ -72,8 +72,8 @@ pub struct PlannedHold {
     pub name: String,
     /// The hold keeps no event from before this time.
     pub earliest: Timestamp,
-    /// Whether the hold has set [`RetentionPlan::held_until`].
-    pub has_lost_entries: bool,
+    /// If the hold has set [`RetentionPlan::held_until`]: why the entries that it needs are unknown.
+    pub unknown_cause: Option<String>,
 }
 
 /// What retention deleted, or in a dry run would delete.
@@ -130,12 +130,21 @@ impl RetentionPlan {
         (self.type_cutoffs.values().copied().chain(self.default_cutoff).max()).unwrap_or(Timestamp::MIN)
     }
 
+    /// Whether the plan can add to the expiry set.
+    pub(crate) fn has_rule(&self) -> bool {
+        self.get_latest_cutoff() > Timestamp::MIN || !self.site_rules.is_empty()
+    }
+
     /// Returns the holds that can keep an entry which is old enough for a rule.
     pub fn list_blocking_holds(&self) -> Vec<PlannedHold> {
         let site_rules = self.site_rules.values().flat_map(|rules| rules.iter());
         let site_cutoffs = site_rules.flat_map(|rule| rule.type_cutoffs.values().copied().chain(rule.default_cutoff));
         let latest_cutoff = site_cutoffs.fold(self.get_latest_cutoff(), Timestamp::max);
-        self.holds.iter().filter(|hold| hold.has_lost_entries || hold.earliest < latest_cutoff).cloned().collect()
+        self.holds
+            .iter()
+            .filter(|hold| hold.unknown_cause.is_some() || hold.earliest < latest_cutoff)
+            .cloned()
+            .collect()
     }
 }
 

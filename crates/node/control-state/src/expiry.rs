@@ -71,6 +71,11 @@ impl ControlState {
             RetentionCommand::SetErasureEvaluation { id, evaluation } => {
                 self.erasures.set_evaluation(id, evaluation)?
             }
+            RetentionCommand::RecordSalvage(ends) => {
+                for (chain, end) in ends {
+                    self.salvaged_ends.entry(chain).and_modify(|known| *known = end.max(*known)).or_insert(end);
+                }
+            }
             command => self.retention.apply(command, &self.holds, &mut self.retention_grace)?,
         }
         if let Some((earlier, time)) = earlier {

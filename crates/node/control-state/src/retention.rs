@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cbb_format::{Hash, NodeId, ShardId};
+use cbb_format::{ChainId, Hash, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::retention_rules::{RetentionChange, RetentionRules};
@@ -71,6 +71,17 @@ pub enum RetentionCommand {
         /// The result.
         evaluation: crate::ErasureEvaluation,
     },
+    /// Records where the chains of a spool end, all of which a salvage has saved.
+    RecordSalvage(Vec<(ChainId, SalvagedEnd)>),
+}
+
+/// The end of a chain in a spool that is salvaged in full. Holds wait for no later entry from before `time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SalvagedEnd {
+    /// The sequence of the spool's last entry.
+    pub last_sequence: u64,
+    /// When the salvage ended.
+    pub time: i64,
 }
 
 /// The retention state.
@@ -113,6 +124,7 @@ impl Retention {
             RetentionCommand::ExtendExpirySet { .. }
             | RetentionCommand::ChangeSiteRules { .. }
             | RetentionCommand::CreateErasure(_)
+            | RetentionCommand::RecordSalvage(_)
             | RetentionCommand::SetErasureEvaluation { .. } => unreachable!("the control state applies this command"),
             RetentionCommand::AdvanceCutoffs(cutoffs) => grace.advance_cutoffs(&cutoffs),
             RetentionCommand::ChangeRules(change) => {

@@ -126,6 +126,9 @@ pub struct ControlState {
     /// The suspensions and resumptions of each robot, oldest first.
     #[serde(default, deserialize_with = "crate::index::deserialize_map")]
     pub(crate) service_changes: imbl::OrdMap<RobotId, Vec<ServiceChange>>,
+    /// The furthest salvage of each chain. A history that lacks one only keeps more for its holds.
+    #[serde(default, deserialize_with = "crate::index::deserialize_map")]
+    pub salvaged_ends: imbl::OrdMap<cbb_format::ChainId, crate::SalvagedEnd>,
 }
 
 impl ControlState {
@@ -154,6 +157,7 @@ impl ControlState {
             state_archive: Default::default(),
             fixed_locations: Default::default(),
             service_changes: Default::default(),
+            salvaged_ends: Default::default(),
             audit_periods: Default::default(),
             lineage: Default::default(),
             expiry_set: Default::default(),

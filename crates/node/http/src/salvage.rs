@@ -8,6 +8,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use cbb_api::access::Permission;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, RefusedSegment, SalvageRequest, SalvageResponse};
+use cbb_control_state::{Command, RetentionCommand, SalvagedEnd};
 use cbb_format::{ChainId, Segment, SequenceSet};
 use cbb_replica::SubmitError;
 use cbb_server::history::{CopyStatus, find_salvaged_copies, find_unlinked_starts};
@@ -47,6 +48,17 @@ async fn salvage_segments(
         return Err(HttpError::invalid_input(format!(
             "segment_count={segment_count} or the length of unanchored_ends is above the limit of {MAX_SALVAGED_SEGMENTS}"
         )));
+    }
+    if !request.spool_ends.is_empty() {
+        if segment_count > 0 {
+            return Err(HttpError::invalid_input("a request with spool_ends must have no segments_base64"));
+        }
+        let (time, ends) = (state.node.get_wall_time(), request.spool_ends.iter().take(MAX_SALVAGED_SEGMENTS));
+        let ends = ends.map(|end| (end.chain, SalvagedEnd { last_sequence: end.last_sequence, time }));
+        let ends = ends.filter(|(chain, _)| robot.has_chain(*chain)).collect();
+        let command = Command::Retention(RetentionCommand::RecordSalvage(ends));
+        state.propose_audited(&principal, "robot.salvage", Some(site), &request, command).await?;
+        return Ok(Json(SalvageResponse { refused: Vec::new(), unlinked: Vec::new() }));
     }
     let mut segments = (request.segments_base64.iter().map(|text| BASE64_STANDARD.decode(text).map(Bytes::from)))
         .collect::<Result<Vec<_>, _>>()

@@ -56,6 +56,7 @@ pub(crate) async fn mark_cached_response(request: Request, next: Next) -> Respon
 fn classify_change(command: &Command) -> Option<UnarchivedChange> {
     match command {
         Command::Atomic(commands) => commands.iter().filter_map(classify_change).max(),
+        Command::Retention(cbb_control_state::RetentionCommand::RecordSalvage(_)) => None,
         Command::Hold(_)
         | Command::Case(CaseCommand::Open(_))
         | Command::Trigger(TriggerCommand::Create(_))

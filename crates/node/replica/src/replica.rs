@@ -250,6 +250,11 @@ impl Replica {
         self.0.anti_entropy.count_missing_copies().await
     }
 
+    /// Returns once this node has every record of `shard` that was saved before the call.
+    pub async fn fetch_missing_records(&self, shard: ShardId) -> Result<(), String> {
+        self.0.anti_entropy.fetch_missing_records(shard).await
+    }
+
     /// Returns the counters.
     pub fn get_stats(&self) -> &Stats {
         &self.0.node.stats

@@ -255,7 +255,10 @@ impl Attester {
         let (name, outages) = (witness.key.name(), &self.log_service.outages);
         outages.record_request(name);
         let result = self.request_cosignature(state, witness, note).await;
-        self.log_service.consistent_witnesses.lock().extend(result.is_ok().then(|| name.to_owned()));
+        if result.is_ok() {
+            self.log_service.consistent_witnesses.lock().insert(name.to_owned());
+            self.log_service.refusing_witnesses.lock().remove(name);
+        }
         result.inspect(|_| outages.record_attestation(name)).map_err(|cause| self.record_failure(name, &cause)).ok()
     }
 
@@ -329,7 +332,10 @@ impl Attester {
         let result = log_service.control.report_finding(finding).await;
         match result.and(log_service.control.report_witness_refusal(discriminator, witness.key.name().to_owned()).await)
         {
-            Ok(()) => detail,
+            Ok(()) => {
+                log_service.refusing_witnesses.lock().insert(witness.key.name().to_owned());
+                detail
+            }
             Err(error) => format!("{detail}; cannot record the finding: {error}"),
         }
     }

@@ -99,9 +99,7 @@ impl Rpc for IsHistoryWitnessed {
 
 pub(crate) fn start(log_service: &Arc<LogService>) {
     log_service.register(|log_service, IsHistoryWitnessed| async move {
-        let threshold = log_service.control.get_state().transparency.settings.witness_threshold.max(1);
-        log_service.is_history_witnessed.load(Ordering::Relaxed)
-            || log_service.consistent_witnesses.lock().len() >= threshold
+        log_service.is_history_witnessed.load(Ordering::Relaxed) || log_service.has_enough_answers()
     });
     log_service.register(|log_service, GetWitnessOutage| async move {
         log_service.witness_outage_start.lock().map(|start| start.elapsed())
@@ -109,6 +107,21 @@ pub(crate) fn start(log_service: &Arc<LogService>) {
 }
 
 impl LogService {
+    /// Whether the witnesses' answers to this process rule out a rollback that they could reveal.
+    ///
+    /// A witness that refuses the log can never cosign it, so with an archive the others suffice. An earlier refusal does
+    /// not count, because that witness can have cosigned the log of a restore since.
+    fn has_enough_answers(&self) -> bool {
+        let state = self.control.get_state();
+        let (settings, refusing) = (&state.transparency.settings, self.refusing_witnesses.lock().clone());
+        let mut threshold = settings.witness_threshold.max(1);
+        if state.archive_id.is_some() {
+            let names = settings.witnesses.iter().map(|witness| witness.key.name());
+            threshold = threshold.min(names.filter(|name| !refusing.contains(*name)).count());
+        }
+        self.consistent_witnesses.lock().len() >= threshold
+    }
+
     /// As [`crate::Transparency::awaits_witnesses`].
     pub async fn awaits_witnesses(&self) -> bool {
         let has_witness = !self.control.get_state().transparency.settings.witnesses.is_empty();

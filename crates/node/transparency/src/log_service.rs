@@ -48,7 +48,9 @@ pub(crate) struct LogService {
     pub witness_outage_start: Mutex<Option<Instant>>,
     /// The witnesses that have cosigned for this process, and so know no later history than its own.
     pub consistent_witnesses: Mutex<std::collections::BTreeSet<String>>,
-    /// Whether a leader has had enough of those since this node's start.
+    /// The witnesses whose latest answer to this process was a refusal, which the control state has.
+    pub refusing_witnesses: Mutex<std::collections::BTreeSet<String>>,
+    /// Whether a leader has had enough of those answers since this node's start.
     pub is_history_witnessed: std::sync::atomic::AtomicBool,
     pub outages: crate::outages::Outages,
     pub stats: Stats,

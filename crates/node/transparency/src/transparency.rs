@@ -45,6 +45,7 @@ impl Transparency {
             relog_requests: Default::default(),
             witness_outage_start: Default::default(),
             consistent_witnesses: Default::default(),
+            refusing_witnesses: Default::default(),
             is_history_witnessed: Default::default(),
             outages: Default::default(),
             stats: Default::default(),

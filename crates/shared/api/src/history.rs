@@ -230,10 +230,10 @@ pub struct NodeJobStatus {
     pub expired_payload_bytes: u64,
     /// Entries that are old enough for a rule, and that a hold keeps.
     pub held_entries: u64,
-    /// The holds that can keep those entries, each with whether its window has lost entries. Such a hold keeps every
-    /// entry of the fleet that can precede its end.
+    /// The holds that can keep those entries, each with the cause for which it keeps every entry of the fleet that can
+    /// precede its end, if it does.
     #[serde(default)]
-    pub holds: BTreeMap<String, bool>,
+    pub holds: BTreeMap<String, Option<String>>,
     /// The robots with payloads that arrived after their sequences had expired, and that are neither proven copies nor
     /// proven forks. Those payloads are stored and not served.
     #[serde(default)]

@@ -23,6 +23,21 @@ pub struct SalvageRequest {
     /// How the chains of these segments end in the whole spool. Every request for one spool must state the same.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unanchored_ends: Vec<UnanchoredEnd>,
+    /// Only in a last request without segments, once the whole spool is saved: where its chains end. Holds then stop
+    /// waiting for this robot.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spool_ends: Vec<SpoolEnd>,
+}
+
+/// The last entry of a chain in a spool.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SpoolEnd {
+    /// The chain's id.
+    #[schema(value_type = String)]
+    pub chain: ChainId,
+    /// The entry's sequence.
+    pub last_sequence: u64,
 }
 
 /// The last boots of a chain in a spool, if none of them has received the time from a node.

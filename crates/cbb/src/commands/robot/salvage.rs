@@ -1,11 +1,12 @@
 //! `cbb robot salvage`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_api::Client;
-use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, UnanchoredEnd};
+use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse, SpoolEnd, UnanchoredEnd};
 use cbb_client::{RobotDirectory, SalvagedPayloads, SalvagedSegment, SalvagedSpool, UnanchoredBoots};
 use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
 use cbb_platform::Platform;
@@ -46,6 +47,8 @@ struct Uploader {
     /// The part of `saved_count` whose seals the node has removed.
     unlinked_count: u64,
     lost_count: u64,
+    /// The last sequence of each chain of the spool.
+    last_sequences: BTreeMap<ChainId, u64>,
 }
 
 impl Uploader {
@@ -54,6 +57,8 @@ impl Uploader {
             self.report_loss(segment.sequences, "the stored segment is damaged");
             return Ok(());
         };
+        let last_sequence = self.last_sequences.entry(parsed.chain).or_default();
+        *last_sequence = segment.sequences.last.max(*last_sequence);
         let signer = Some((parsed.chain, parsed.get_final_seal().map(|seal| seal.key_id)));
         let is_full = self.batch_bytes >= MAX_BATCH_BYTES || self.batch_ranges.len() >= MAX_SALVAGED_SEGMENTS;
         if std::mem::replace(&mut self.batch_signer, signer) != signer || is_full {
@@ -81,6 +86,14 @@ impl Uploader {
         }
         self.request.segments_base64.clear();
         self.batch_bytes = 0;
+        Ok(())
+    }
+
+    /// Tells the cluster that the whole spool is saved.
+    async fn report_completion(&mut self) -> anyhow::Result<()> {
+        let ends = self.last_sequences.iter().map(|(&chain, &last_sequence)| SpoolEnd { chain, last_sequence });
+        self.request.spool_ends = ends.collect();
+        let _: SalvageResponse = self.client.post_json(SALVAGE_PATH, &self.request).await?;
         Ok(())
     }
 
@@ -136,6 +149,7 @@ pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResul
             segments_base64: Vec::new(),
             include_expired: arguments.include_expired,
             unanchored_ends,
+            spool_ends: Vec::new(),
         },
         batch_ranges: Vec::new(),
         batch_signer: None,
@@ -143,6 +157,7 @@ pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResul
         saved_count: 0,
         unlinked_count: 0,
         lost_count: 0,
+        last_sequences: BTreeMap::new(),
     };
     let progress = start_spinner("uploading");
     set_progress_template(&progress, "{spinner} saved {human_pos} entries");
@@ -174,5 +189,8 @@ pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResul
         eprintln!("error: the newest journal is missing or unreadable, so an unknown number of later entries is lost");
     }
     let is_complete = uploader.lost_count == 0 && !spool.is_end_lost() && !has_lost_payloads;
+    if is_complete && let Err(error) = uploader.report_completion().await {
+        eprintln!("warning: holds keep waiting for this robot until you repeat the command: {error}");
+    }
     Ok(if is_complete { ExitStatus::Success } else { ExitStatus::Incomplete })
 }

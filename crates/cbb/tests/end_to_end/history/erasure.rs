@@ -21,13 +21,13 @@ fn find_copies(cluster: &TestCluster, events: &[Value]) -> Vec<PathBuf> {
 }
 
 /// Returns the types of the events of `selection` that a query lists with a payload.
-async fn list_served_types(cluster: &TestCluster, selection: &str) -> Vec<String> {
+pub async fn list_served_types(cluster: &TestCluster, selection: &str) -> Vec<String> {
     let answer = run_query(cluster, selection).await;
     let events = list_events(&answer).into_iter().filter(|event| event["payload_base64"].is_string());
     events.map(|event| event["type"].as_str().unwrap().to_owned()).collect()
 }
 
-async fn erase(cluster: &TestCluster, options: &str) -> Value {
+pub async fn erase(cluster: &TestCluster, options: &str) -> Value {
     cluster.run(&format!("erase {options} --reason DSR-17 --format json")).await.parse_json()
 }
 

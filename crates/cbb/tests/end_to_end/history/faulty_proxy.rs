@@ -45,6 +45,8 @@ pub struct FaultyProxy {
     read_count: AtomicU64,
     /// The requests for a further page of a listing.
     pub continuation_count: AtomicU64,
+    /// The most delete markers that a page of versions has had.
+    pub max_listed_deletions: AtomicU64,
     /// The bodies of the uploads that timed out, by path.
     pub late_uploads: std::sync::Mutex<BTreeMap<String, Bytes>>,
     upstream: String,
@@ -60,6 +62,7 @@ impl FaultyProxy {
             fault: None.into(),
             read_count: 0.into(),
             continuation_count: 0.into(),
+            max_listed_deletions: 0.into(),
             late_uploads: Default::default(),
             upstream: store.endpoint.clone(),
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap(),
@@ -111,6 +114,8 @@ impl FaultyProxy {
         let reply = self.http.request(head.method, &url).headers(head.headers).body(body.clone()).send().await.ok()?;
         let (mut status, headers) = (reply.status(), reply.headers().clone());
         let mut reply_body = reply.bytes().await.ok()?.to_vec();
+        let deletion_count = memchr::memmem::find_iter(&reply_body, "<DeleteMarker>").count();
+        self.max_listed_deletions.fetch_max(deletion_count as u64, Ordering::Relaxed);
         match fault {
             Some(Fault::PartialUpload) if is_upload => {
                 let path = head.uri.path().strip_prefix(&format!("/{BUCKET}/"))?;

@@ -33,6 +33,30 @@ async fn zone_hold_beyond_the_memory_limit_keeps_what_a_robot_cited_before_it_en
 }
 
 #[tokio::test]
+async fn zone_hold_is_evaluated_although_one_segment_of_each_robot_exceeds_the_memory_limit() {
+    let names = Vec::from_iter((0..12).map(|index| format!("cart-{index}")));
+    let robots = Vec::from_iter(names.iter().map(String::as_str));
+    let settings = format!("{DIRECTORY_ARCHIVE}[query]\nmemory_mib = 16");
+    let (cluster, start) = (start_with_robots(&settings, &robots).await, Timestamp::now());
+    let ticks = vec![json!({"type": "tick", "zone": "yard"}); 10_000];
+    // An offline boot has no anchor, so each of its events is in every part of the window.
+    futures::future::join_all(robots.iter().map(|robot| record_with(&cluster, robot, "--offline", &ticks))).await;
+    let window = close_window(&cluster, start, &robots).await;
+    for robot in &robots {
+        let query = format!("query {window} --robot {robot} --type none --require-complete");
+        wait_until("the backlog is saved", async || {
+            record_with(&cluster, robot, "", &[]).await;
+            (cluster.run(&query).await.status == 0).then_some(())
+        })
+        .await;
+    }
+    cluster.run(&format!("hold create claim {window} --zone yard")).await.assert_success();
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    let output = cluster.run("retention apply").await.assert_success();
+    assert!(output.stdout.contains("claim") && !output.stderr.contains("warning"), "{}", output.stderr);
+}
+
+#[tokio::test]
 async fn retained_value_stays_unconfirmed_after_the_overflow_has_expired() {
     let robots = ["dropping", "healthy"];
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &robots).await;
@@ -194,6 +218,8 @@ async fn hold_keeps_the_next_pose_of_each_vehicle_of_a_bridge() {
 
 /// Holds `selection`, deletes all else, and asserts that the revoked `cart` keeps its event and its reason.
 async fn assert_held_window_stays_not_sealed(cluster: &TestCluster, selection: &str) {
+    // Otherwise the hold would wait for its seal, and keep all earlier entries.
+    cluster.run("robot retire cart").await.assert_success();
     cluster.run(&format!("hold create claim {selection}")).await.assert_success();
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     assert!(run_job(cluster, "retention apply", "deleted_entries").await > 0);

@@ -164,6 +164,8 @@ async fn assert_hold_keeps_cause_of_lost_event(held_robot: &str) {
     events.push(json!({"type": "follow", "subjects": ["door"], "citations": [order["token"]]}));
     record_with(&cluster, "cart", "", &events).await;
     let window = close_window(&cluster, start, &["cart"]).await;
+    // The hold must not wait for a robot that never runs, which would keep the order for another reason.
+    cluster.run("robot retire door").await.assert_success();
     let selection = format!("{window} --robot {held_robot} --type follow");
     cluster.run(&format!("hold create claim {selection}")).await.assert_success();
     assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["order*", "follow"]);

@@ -9,7 +9,9 @@ mod diverged_follower;
 mod erasure;
 mod faulty_proxy;
 mod formats;
+mod generations;
 mod hidden_forks;
+mod hold_waits;
 mod holds;
 mod identity;
 mod losses;
@@ -18,10 +20,12 @@ mod missed_retention;
 mod orphans;
 mod restore;
 mod retention;
+mod retention_of_replicas;
 mod rollback_before_adoption;
 mod salvage;
 mod seaweed;
 mod site_retention;
+mod stream_damage;
 mod stream_gaps;
 mod tables;
 mod tiers;
@@ -161,6 +165,14 @@ fn find_files(cluster: &TestCluster, pattern: &str) -> Vec<(u64, PathBuf)> {
         .collect();
     files.sort_by(|left, right| right.cmp(left));
     files
+}
+
+/// Zeroes the second quarter of the largest object, which its parity cannot restore.
+fn damage_largest_object(cluster: &TestCluster) {
+    let (length, path) = find_files(cluster, "/objects/").remove(0);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[length as usize / 4..length as usize / 2].fill(0);
+    std::fs::write(path, bytes).unwrap();
 }
 
 fn sum_file_bytes(cluster: &TestCluster, pattern: &str) -> u64 {

@@ -58,3 +58,38 @@ async fn event_follows_the_rules_of_the_site_in_which_it_was_recorded() {
     cluster.run("retention apply").await.assert_success();
     assert_eq!(list_payloads("depot").await, ["cart camera", "lift camera"]);
 }
+
+#[tokio::test]
+async fn rule_of_the_earlier_site_keeps_the_source_list_of_a_boot_that_spans_a_move() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    cluster.run("site create depot").await.assert_success();
+    // The list of the first boot is in a leaf with the genesis entry, whose headers stay.
+    record_with(&cluster, "cart", "", &[]).await;
+    wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &["cart"]).await).await;
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    // Retention keeps the headers within seconds of the move.
+    let mut record_for = async |duration_s: i64| {
+        let end = Timestamp::now() + jiff::SignedDuration::from_secs(duration_s);
+        while Timestamp::now() < end {
+            agent.save_event(json!({"type": "tick"})).await;
+        }
+    };
+    record_for(8).await;
+    cluster.run("robot move cart --site depot").await.assert_success();
+    record_for(4).await;
+    let start = Timestamp::now();
+    record_for(1).await;
+    let selection = format!("--site depot --from {start} --to {}", Timestamp::now());
+    agent.finish().await;
+    let expected = wait_until("the window is covered", async || {
+        record_with(&cluster, "cart", "", &[]).await;
+        let mut answer = run_query(&cluster, &selection).await;
+        (answer["covered"] == json!(["cart"])).then(|| answer["sources"].take())
+    })
+    .await;
+    assert!(expected["cart"][0].is_object(), "{expected}");
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --site plant --other-types --max-age 1d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    assert_eq!(run_query(&cluster, &selection).await["sources"], expected);
+}

@@ -151,6 +151,24 @@ impl AntiEntropy {
         inventories
     }
 
+    /// Fetches every saved record of `shard` that this node lacks. Such a record is on both other replicas.
+    pub async fn fetch_missing_records(&self, shard: ShardId) -> Result<(), String> {
+        let state = self.node.control.get_state();
+        let shard = state.shards.get(shard).ok_or("the shard is unknown")?;
+        if !shard.copied_by.contains(&self.node.id) || !self.recovery.is_up_to_date(&state, shard.id) {
+            return Err("it is still copying them".into());
+        }
+        let keep_live = |peers: &mut Vec<NodeId>| peers.retain(|peer| self.node.control.is_node_live(*peer));
+        let mut result = Err("no other replica that is up to date has answered".to_owned());
+        for ((_, peer), inventory) in self.refresh_inventories(&state, &[shard], &keep_live).await {
+            let fetch = self.fetcher.fetch_inventory(peer, &inventory, |_, _| false).await;
+            if inventory.is_up_to_date {
+                result = result.or(fetch.map_err(|error| error.to_string()));
+            }
+        }
+        result
+    }
+
     /// Reports reorderings, and the forks and new chains that no insert has reported.
     async fn report_stored_streams(&self, state: &ControlState, shards: &[&Arc<Shard>]) {
         let robots = shards.iter().flat_map(|shard| list_robots(state, shard));

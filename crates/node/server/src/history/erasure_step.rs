@@ -30,7 +30,7 @@ pub(crate) async fn run_step(node: &Node, step: ErasureStep) -> Result<(), Archi
     match step {
         ErasureStep::Check => archive.check_identity().await,
         ErasureStep::Rewrite => {
-            let plan = plan_holds(node, &state).await.map_err(ArchiveError::Retention)?;
+            let plan = plan_holds(node, &state).await;
             archive.apply_retention(plan, false, |_| ()).await.map(drop)
         }
         ErasureStep::Release(ids) => {

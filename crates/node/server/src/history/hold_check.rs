@@ -14,8 +14,9 @@ use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SequenceSet};
 use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use super::holds::{SlicedQuery, list_held_robots};
+use super::holds::list_held_robots;
 use super::replica_calls::{call_replicas, may_have_expired_entries};
+use super::sliced_query::SlicedQuery;
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(25);

@@ -6,17 +6,15 @@ use std::sync::Arc;
 use cbb_archive::{PlannedHold, RetentionPlan};
 use cbb_cases::convert_hold;
 use cbb_causality::{ClockPolicy, Window};
-use cbb_control_state::{ControlState, HOLD_MARGIN_NS, HoldSelection, Robot};
-use cbb_evidence::{Answer, CitationStatus, DecodedRobot, EventCitation, Reason, Selection};
+use cbb_control_state::{ControlState, HOLD_MARGIN_NS, HoldSelection, Robot, SalvagedEnd};
+use cbb_evidence::{Answer, CitationStatus, DecodedRobot, EventCitation, Incomplete, Reason, Selection};
 use cbb_format::{ChainId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
-use cbb_query::{QueryError, QueryResult};
 
 use super::losses::{iter_robot_losses, list_chain_losses};
+use super::sliced_query::SlicedQuery;
 use crate::Node;
-
-/// A window whose query is too large is halved, down to this length.
-const MIN_SLICE_NS: u64 = 100_000_000;
+use crate::node_state::history::{HoldWait, WaitCause};
 
 /// Returns the entries that `answer` lists or has in its window, and all that those cite, loaded or not.
 fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
@@ -28,12 +26,10 @@ fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
         if event.interval().overlaps(header.selection.window()) {
             // Its neighbours prove coverage.
             add_entries(chain, sequence.saturating_sub(1), sequence + 1);
-            // The entry at the sequence of a lost or contradicted target proves that status.
-            let is_contradicted = |status| matches!(status, CitationStatus::LostTail | CitationStatus::Mismatch);
-            for citation in
-                event.citations().filter(|citation| citation.target.is_some() || is_contradicted(citation.status))
-            {
-                add_entries(citation.token.chain, citation.token.sequence, citation.token.sequence);
+            // An unchecked target can exist, and the entry at the sequence of a lost or contradicted one proves that status.
+            let tokens = event.citations().map(|citation| citation.token);
+            for token in tokens.filter(|token| SequenceRange::ALL.contains(token.sequence)) {
+                add_entries(token.chain, token.sequence, token.sequence);
             }
         } else if event.is_listed() {
             add_entries(chain, sequence, sequence);
@@ -63,61 +59,33 @@ fn has_lost_entries(answer: &Answer, state: &ControlState) -> bool {
             || events.flat_map(|event| event.citations()).any(is_lost))
 }
 
-/// Answers a selection in slices of its window that fit in memory.
-///
-/// An area selects a robot for the whole window, so the robots that it selects in any slice are queried again by name.
-pub(super) struct SlicedQuery<'a> {
-    node: &'a Node,
-    selection: Selection,
-    slices: Vec<Selection>,
-    /// The robots that the area has selected in a part of the window.
-    selected_robots: BTreeSet<String>,
+/// Whether a salvage after the `not_sealed` `span` has shown that `robot` recorded nothing more in it.
+fn is_salvaged(answer: &Answer, state: &ControlState, robot: &Robot, span: &Incomplete) -> bool {
+    // Only the spool that was in use when the span began counts.
+    let chain = robot.chains.iter().rfind(|chain| chain.registered_at <= span.from).or(robot.chains.first());
+    chain.is_some_and(|chain| {
+        // A spool that ends before a saved entry is an old copy.
+        let is_outdated = |end: &SalvagedEnd| {
+            answer.loaded_events().any(|event| event.chain() == chain.id && event.sequence() > end.last_sequence)
+        };
+        state.salvaged_ends.get(&chain.id).is_some_and(|end| end.time >= span.to && !is_outdated(end))
+    })
 }
 
-impl<'a> SlicedQuery<'a> {
-    pub fn new(node: &'a Node, selection: Selection) -> Self {
-        Self { node, slices: vec![selection.clone()], selection, selected_robots: BTreeSet::new() }
-    }
-
-    fn pop_slice(&mut self) -> Option<Selection> {
-        self.slices.pop().or_else(|| {
-            let robots = std::iter::from_fn(|| self.selected_robots.pop_first()).take(Selection::MAX_NAMES);
-            let robots = Vec::from_iter(robots);
-            (!robots.is_empty()).then(|| Selection { robots, zones: Vec::new(), near: None, ..self.selection.clone() })
-        })
-    }
-
-    pub async fn run_next(&mut self) -> Result<Option<QueryResult>, String> {
-        let queries = self.node.queries.with_scope(cbb_evidence::SiteScope::All).with_deferred_expiries();
-        while let Some(slice) = self.pop_slice() {
-            let Selection { from, to, .. } = slice;
-            match queries.run_query_in_memory(slice.clone()).await {
-                Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
-                    let middle = from.midpoint(to);
-                    self.slices
-                        .extend([Selection { to: middle, ..slice.clone() }, Selection { from: middle, ..slice }]);
-                }
-                result => {
-                    let result = result.map_err(|error| error.to_string())?;
-                    if slice != self.selection && (!slice.zones.is_empty() || slice.near.is_some()) {
-                        self.selected_robots.extend(result.get_answer().get_summary().selected.iter().cloned());
-                    }
-                    return Ok(Some(result));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// Like [`Self::run_next`], but fails unless a quorum has served all that it holds.
-    pub async fn run_next_confirmed(&mut self) -> Result<Option<QueryResult>, String> {
-        match self.run_next().await? {
-            Some(result) if !result.get_answer().get_header().is_fork_absence_confirmed => {
-                Err("too few replicas answered".into())
-            }
-            result => Ok(result),
+/// Returns the robots that can still upload entries of the window of `answer`, or fails if it lacks saved entries.
+fn list_pending_robots(answer: &Answer, state: &ControlState) -> Result<BTreeSet<String>, String> {
+    let mut robots = BTreeSet::new();
+    for span in &answer.get_summary().incomplete {
+        let robot = state.robots.get_by_name(&span.robot);
+        let is_retired = robot.is_some_and(|robot| robot.retired_at.is_some());
+        match span.reason {
+            Reason::ReplicasUnavailable => return Err(format!("the events of robot {:?} cannot be read", span.robot)),
+            Reason::NotSealed if robot.is_some_and(|robot| is_salvaged(answer, state, robot, span)) => {}
+            Reason::NotSealed | Reason::BacklogPending if !is_retired => _ = robots.insert(span.robot.clone()),
+            _ => {}
         }
     }
+    Ok(robots)
 }
 
 /// Returns the robots whose events the selection of `hold` can include.
@@ -129,30 +97,77 @@ pub(super) fn list_held_robots<'a>(state: &'a ControlState, hold: &HoldSelection
     robots.filter(is_held).collect()
 }
 
-/// Adds what the hold `name` of `hold` needs to `plan`, or fails if that is not certain.
+/// Adds what the hold `name` of `hold` needs to `plan`. If that is not certain, it adds every entry that can precede the
+/// window's end, and returns the cause, unless that is only a loss.
 pub(super) async fn protect_hold(
     node: &Node,
     state: &Arc<ControlState>,
     name: &str,
     hold: &HoldSelection,
     plan: &mut RetentionPlan,
-) -> Result<(), String> {
-    let selection = convert_hold(state, hold);
+) -> Option<WaitCause> {
+    let window = Window { from: hold.from.saturating_sub(HOLD_MARGIN_NS), to: hold.to.saturating_add(HOLD_MARGIN_NS) };
+    let (earliest, has_loss, cause) = match evaluate_hold(node, state, hold, window, plan).await {
+        Ok(Evaluation { earliest, has_loss, pending_robots }) => {
+            (earliest, has_loss, (!pending_robots.is_empty()).then_some(WaitCause::PendingRobots(pending_robots)))
+        }
+        Err(error) => {
+            // The answer also depends on later entries, such as the next pose.
+            for chain in state.robots.iter_site(hold.site).flat_map(|robot| &robot.chains) {
+                plan.kept_headers.entry(chain.id).or_default().insert(SequenceRange::ALL);
+            }
+            (window.from, false, Some(WaitCause::FailedEvaluation(error)))
+        }
+    };
+    let loss = has_loss.then(|| "entries of its window are lost and can cite any of them".to_owned());
+    let unknown_cause = cause.as_ref().map(WaitCause::to_string).or(loss);
+    if unknown_cause.is_some() {
+        plan.held_until = plan.held_until.max(Some(window.to));
+    }
+    plan.holds.push(PlannedHold { name: name.to_owned(), earliest, unknown_cause });
+    node.history.hold_waits.set_wait(name, cause.clone().map(|cause| HoldWait { selection: hold.clone(), cause }));
+    cause
+}
+
+/// What the queries of a hold have shown, beside the entries that it needs.
+struct Evaluation {
+    /// As [`PlannedHold::earliest`].
+    earliest: i64,
+    /// Whether the window lacks or cites entries that the recorder has lost.
+    has_loss: bool,
+    /// As [`list_pending_robots`].
+    pending_robots: BTreeSet<String>,
+}
+
+/// Adds `window`, which is that of `hold` with its margins, and the entries of the present answer of `hold` to `plan`.
+async fn evaluate_hold(
+    node: &Node,
+    state: &Arc<ControlState>,
+    hold: &HoldSelection,
+    window: Window,
+    plan: &mut RetentionPlan,
+) -> Result<Evaluation, String> {
     // A bundle also has the seals of the robots that were elsewhere.
     let robots = list_held_robots(state, hold);
-    let window = Window { from: hold.from.saturating_sub(HOLD_MARGIN_NS), to: hold.to.saturating_add(HOLD_MARGIN_NS) };
     let site = state.sites.get(hold.site).ok_or("its site is unknown")?;
     for robot in &robots {
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
     let mut has_loss = has_bystander_loss(node, state, hold).await?;
-    let (mut slices, mut earliest) = (SlicedQuery::new(node, selection), window.from);
+    let (mut slices, mut earliest) = (SlicedQuery::new(node, convert_hold(state, hold)), window.from);
     if !hold.zones.is_empty() || hold.near.is_some() {
         // A later fork or upload can select any of these robots, when it is too late to keep what they cite.
         slices.selected_robots.extend(robots.iter().map(|robot| robot.name.clone()));
     }
+    let (mut pending_robots, mut undated_robots) = (BTreeSet::new(), BTreeSet::new());
     while let Some(result) = slices.run_next_confirmed().await? {
+        // Only a query that names one robot loads all entries of its boots without an anchor.
+        for span in &result.get_answer().get_summary().incomplete {
+            if span.reason == Reason::TimeUnknown && undated_robots.insert(span.robot.clone()) {
+                slices.add_robot_slice(span.robot.clone());
+            }
+        }
         let state = state.clone();
         let inspect = move || {
             let answer = result.get_answer();
@@ -163,10 +178,12 @@ pub(super) async fn protect_hold(
                 .filter(|event| !event.is_retained())
                 .map(|event| event.interval().earliest)
                 .min();
-            (list_held_entries(answer), required, start, has_lost_entries(answer, &state))
+            let pending_robots = list_pending_robots(answer, &state);
+            (list_held_entries(answer), required, start, has_lost_entries(answer, &state), pending_robots)
         };
-        let (entries, required, start, is_incomplete) =
+        let (entries, required, start, is_incomplete, slice_robots) =
             node.platform.run_blocking(WorkClass::Background, inspect).await;
+        pending_robots.extend(slice_robots?);
         has_loss |= is_incomplete;
         earliest = start.map_or(earliest, |start| start.min(earliest));
         for (chain, sequences) in entries {
@@ -180,17 +197,8 @@ pub(super) async fn protect_hold(
     }
     // A replica can drop an extent before this node knows the finding.
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
-    let has_lost_entries = has_loss || list_chain_losses(&node.control.get_state()) != plan.losses;
-    plan.holds.push(PlannedHold { name: name.to_owned(), earliest, has_lost_entries });
-    if has_lost_entries {
-        tracing::warn!(
-            site = site.name,
-            hold.to,
-            "a hold has lost entries, so retention keeps all that precede its end"
-        );
-        plan.held_until = plan.held_until.max(Some(window.to));
-    }
-    Ok(())
+    has_loss |= list_chain_losses(&node.control.get_state()) != plan.losses;
+    Ok(Evaluation { earliest, has_loss, pending_robots })
 }
 
 /// Whether a robot that `hold` does not name has lost entries in its window. Their subjects can name a held robot.

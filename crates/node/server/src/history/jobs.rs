@@ -7,7 +7,7 @@ use std::time::Duration;
 use cbb_api::history::{DamageInfo, JobKind, JobStatus, NodeJobStatus};
 use cbb_archive::{ArchiveError, PassReport};
 use cbb_control_state::NodeStatus;
-use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet};
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet, ShardId};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
 use futures::FutureExt;
@@ -15,10 +15,11 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::decided_shards::list_decided_shards;
 use super::{RuleChoice, plan_retention};
 use crate::Node;
 use crate::history::erasure_step::{ErasureStep, run_step};
-use crate::node_state::history::SharedStatus;
+use crate::node_state::history::{LocalJob, SharedStatus};
 use crate::operations::archived_state::{archive_state, scrub_copies};
 
 const MAX_REMEMBERED_JOBS: usize = 64;
@@ -46,16 +47,12 @@ struct PollJob {
 impl Rpc for PollJob {
     const METHOD: &'static str = "history.poll_job";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
-    type Response = Result<NodeJobStatus, String>;
+    type Response = Result<LocalJob, String>;
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
     crate::operations::register(node, |node, request: PollJob| async move {
-        Ok(poll_local_job(&node, request).unwrap_or_else(|error| NodeJobStatus {
-            finished: true,
-            error: Some(error),
-            ..NodeJobStatus::default()
-        }))
+        Ok(poll_local_job(&node, request).unwrap_or_else(|error| describe_failure(error, true)))
     });
 }
 
@@ -70,27 +67,46 @@ pub(super) async fn poll_task(node: &Node, id: u64, kind: Option<Task>) -> JobSt
     let members = state.nodes.iter().filter(|member| member.status != NodeStatus::Removed);
     let polls = members.map(|member| async {
         let reply = node.mesh.call(member.id, &request, CALL_TIMEOUT).await;
-        let status = reply.map_err(|error| error.to_string()).flatten();
-        NodeJobStatus {
-            node: member.name.clone(),
-            ..status.unwrap_or_else(|error| NodeJobStatus { error: Some(error), ..NodeJobStatus::default() })
-        }
+        let job = reply.map_err(|error| error.to_string()).flatten();
+        let mut job = job.unwrap_or_else(|error| describe_failure(error, false));
+        job.status.node = member.name.clone();
+        job
     });
     let polls: Vec<_> = polls.collect();
-    JobStatus { shared_archive: node.history.archive.is_shared(), nodes: join_all(polls).await }
+    let nodes = report_skipped_shards(join_all(polls).await, state.shards.iter().map(|shard| shard.id));
+    JobStatus { shared_archive: node.history.archive.is_shared(), nodes }
 }
 
-fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<NodeJobStatus, String> {
+fn describe_failure(error: String, finished: bool) -> LocalJob {
+    let status = NodeJobStatus { finished, error: Some(error), ..NodeJobStatus::default() };
+    LocalJob { status, decided_shards: None }
+}
+
+/// Returns the statuses of `jobs`. If all have succeeded, and none has decided for one of `shards`, the first gets an error.
+fn report_skipped_shards(jobs: Vec<LocalJob>, mut shards: impl Iterator<Item = ShardId>) -> Vec<NodeJobStatus> {
+    let (mut statuses, decided): (Vec<_>, Vec<_>) =
+        jobs.into_iter().map(|job| (job.status, job.decided_shards)).unzip();
+    if statuses.iter().all(|status| status.finished && status.error.is_none())
+        && let Some(decided) = decided.into_iter().collect::<Option<Vec<_>>>()
+        && let Some(shard) = shards.find(|shard| decided.iter().all(|shards| !shards.contains(shard)))
+        && let Some(first) = statuses.first_mut()
+    {
+        first.error = Some(format!("the primary of shard {shard} has changed during the pass; repeat the command"));
+    }
+    statuses
+}
+
+fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<LocalJob, String> {
     let mut jobs = node.history.jobs.0.lock();
     if let Some((_, status)) = jobs.iter().find(|(other, _)| *other == id) {
         return Ok(status.lock().clone());
     }
     let kind = kind.ok_or("the node does not know the job; it was down, or has restarted")?;
-    if jobs.iter().filter(|(_, status)| !status.lock().finished).count() >= MAX_RUNNING_JOBS {
+    if jobs.iter().filter(|(_, status)| !status.lock().status.finished).count() >= MAX_RUNNING_JOBS {
         return Err(format!("{MAX_RUNNING_JOBS} other jobs are running, which is the limit"));
     }
     if jobs.len() >= MAX_REMEMBERED_JOBS
-        && let Some(index) = jobs.iter().position(|(_, status)| status.lock().finished)
+        && let Some(index) = jobs.iter().position(|(_, status)| status.lock().status.finished)
     {
         jobs.remove(index);
     }
@@ -102,7 +118,7 @@ fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<Nod
             Task::Erasure(step) => finish_job(run_step(&task_node, step), &status).await,
         }
     });
-    Ok(NodeJobStatus::default())
+    Ok(LocalJob::default())
 }
 
 /// Runs `job`, and marks `status` as finished, also after a panic.
@@ -111,14 +127,14 @@ async fn finish_job(job: impl Future<Output = Result<(), ArchiveError>>, status:
         Ok(result) => result.err().map(|error| error.to_string()),
         Err(_) => Some("the job has panicked; read the node's log".into()),
     };
-    let mut status = status.lock();
+    let status = &mut status.lock().status;
     (status.finished, status.error) = (true, error);
 }
 
 async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<(), ArchiveError> {
     let archive = &node.history.archive;
     let report_progress = |report: &PassReport| {
-        *status.lock() = NodeJobStatus {
+        status.lock().status = NodeJobStatus {
             written_objects: report.written_objects,
             written_bytes: report.written_bytes,
             written_entries: report.written_entries,
@@ -148,11 +164,14 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
         JobKind::Expire => (None, false),
         JobKind::PreviewExpiry { change } => (change, true),
     };
+    let (earlier_state, started_at) = (node.control.get_state(), Instant::now());
     if let Some(plan) = plan_retention(node, RuleChoice::Latest(change)).await.map_err(ArchiveError::Retention)? {
         let (previous_set, holds) = (node.control.get_state().expiry_set.clone(), plan.list_blocking_holds());
         if archive.apply_retention(plan, is_dry_run, report_progress).await?.expiry.held_entries > 0 {
-            status.lock().holds = holds.into_iter().map(|hold| (hold.name, hold.has_lost_entries)).collect();
+            status.lock().status.holds = holds.into_iter().map(|hold| (hold.name, hold.unknown_cause)).collect();
         }
+        status.lock().decided_shards =
+            (archive.is_shared() && !is_dry_run).then(|| list_decided_shards(node, &earlier_state, started_at));
         let state = node.control.get_state();
         // After a rollback, only the archive's copy of the state says which payloads have expired.
         if !is_dry_run && !state.expiry_set.is_same_version(&previous_set) {
@@ -162,7 +181,7 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
             node.tables.enforce_expiry().await.map_err(|error| ArchiveError::Retention(error.to_string()))?;
         }
         let robots = archive.list_withheld_robots().into_iter().filter_map(|id| state.robots.get(id));
-        status.lock().withheld_robots = robots.map(|robot| robot.name.clone()).collect();
+        status.lock().status.withheld_robots = robots.map(|robot| robot.name.clone()).collect();
     }
     Ok(())
 }
@@ -182,7 +201,7 @@ fn is_repaired(node: &Node, report: &DamageReport) -> bool {
 
 async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveError> {
     let report_progress = |progress: &ScrubProgress| {
-        let mut status = status.lock();
+        let status = &mut status.lock().status;
         (status.checked_bytes, status.total_bytes) = (progress.checked_bytes, progress.total_bytes);
     };
     let mut damage = node.history.archive.scrub(report_progress).await?.damage;
@@ -201,7 +220,7 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
     damage.extend(node.audit.scrub_local_copies().await);
     damage.sort_by_key(|report| report.repaired);
     damage.truncate(MAX_LISTED_DAMAGE);
-    status.lock().damage = damage;
+    status.lock().status.damage = damage;
     Ok(())
 }
 
@@ -209,11 +228,24 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
 mod tests {
     use super::*;
 
+    #[test]
+    fn pass_fails_if_no_node_was_the_primary_of_a_shard() {
+        let create_job = |shard| LocalJob {
+            status: NodeJobStatus { finished: true, ..NodeJobStatus::default() },
+            decided_shards: Some([ShardId(shard)].into()),
+        };
+        let has_error = |shards: [u32; 2]| {
+            let statuses = report_skipped_shards(shards.map(create_job).into(), [1, 2].map(ShardId).into_iter());
+            statuses.iter().any(|status| status.error.is_some())
+        };
+        assert_eq!([has_error([1, 2]), has_error([1, 1])], [false, true]);
+    }
+
     #[tokio::test]
     async fn job_that_panics_is_finished_with_an_error() {
         let status = SharedStatus::default();
         finish_job(async { panic!("injected by the test") }, &status).await;
-        let status = status.lock();
+        let status = &status.lock().status;
         assert!(status.finished && status.error.as_ref().is_some_and(|error| error.contains("panicked")));
     }
 }

@@ -2,17 +2,21 @@
 
 mod adoption;
 mod case_holds;
+mod decided_shards;
 mod deferred_expiries;
 pub mod erasure;
 mod erasure_step;
 mod hold_check;
+mod hold_waits;
 mod holds;
 mod indexed_objects;
 pub mod jobs;
 mod losses;
+mod pause;
 mod replica_calls;
 mod salvaged_copies;
 mod site_rules;
+mod sliced_query;
 mod unlinked_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,13 +35,14 @@ use cbb_control_state::{
 use cbb_expiry::{ExpiryChange, ExpirySet};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    ChainId, Citation, Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey,
-    Summary, TimeInterval, Timestamp,
+    ChainId, Citation, Finding, FindingKind, SequenceRange, SequenceSet, ShardId, StreamKey, Summary, TimeInterval,
+    Timestamp,
 };
 use cbb_platform::{Clock, Platform};
 use cbb_storage::{DamageReport, Store};
 use cbb_transparency::{ProofRequest, RangeRequest};
 
+use self::pause::{is_retention_paused, may_delete_unattended};
 use crate::Node;
 use crate::config::NodeConfig;
 use crate::node_state::archiver::StateArchiver;
@@ -46,12 +51,11 @@ use crate::operations::lineage::check_deletion;
 
 pub use crate::node_state::history::History;
 pub use hold_check::list_expired_robots;
+pub(crate) use hold_waits::list_hold_problems;
+pub use pause::find_retention_pause;
 pub use salvaged_copies::{CopyStatus, find_salvaged_copies};
 pub use site_rules::create_rule_command;
 pub use unlinked_ends::find_unlinked_starts;
-
-/// Scheduled retention waits this long after a restore or a rollback, which can have lost holds.
-const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
 
 /// Attaches the cold tier to `store`. This must precede recovery, which imports the catalogue.
 /// The caller passes the [`NodeCluster`] to [`connect_node`].
@@ -84,6 +88,8 @@ pub(crate) fn start_history(
         archive,
         jobs: Default::default(),
         erasures: Default::default(),
+        hold_waits: Default::default(),
+        decision_times: Default::default(),
         state_archiver: StateArchiver::new(objects),
         plain_objects,
     };
@@ -94,6 +100,7 @@ pub(crate) fn start_history(
 pub(crate) fn connect_node(node: &Arc<Node>, cluster: &NodeCluster) {
     let _ = cluster.node.set(Arc::downgrade(node));
     node.tasks.spawn(deferred_expiries::decide_deferred_expiries(Arc::downgrade(node)));
+    node.tasks.spawn(hold_waits::update_hold_waits(Arc::downgrade(node)));
     jobs::register_handler(node);
     erasure::start_following(node);
     hold_check::register_handler(node);
@@ -209,27 +216,9 @@ impl Cluster for NodeCluster {
         }
         check_deletion(&node, true).await?;
         let plan = plan_retention(&node, RuleChoice::Scheduled).await?;
-        // An archive can have missed a hold, so it suffices only where a witness has refused the log for good.
-        let has_refusal = state.findings.find_latest(FindingKind::WitnessRefusal).is_some();
-        let needs_witnesses = !(node.history.archive.is_shared() && has_refusal);
         // Unlike a pause, an error repeats the pass soon.
-        if plan.is_some() && needs_witnesses && node.transparency.awaits_witnesses().await {
-            return Err(
-                "too few witnesses have cosigned since the start, so this node cannot rule out a rollback".into()
-            );
-        }
-        // A refusal can still be in an outbox, or in the state that this node has only now confirmed.
-        if self
-            .control
-            .list_findings(None)
-            .await
-            .pending
-            .iter()
-            .any(|finding| finding.kind == FindingKind::WitnessRefusal)
-        {
-            return Ok(None);
-        }
-        Ok(plan.filter(|_| !is_retention_paused(&node)))
+        let is_permitted = plan.is_some() && may_delete_unattended(&node).await?;
+        Ok(plan.filter(|_| is_permitted))
     }
 
     async fn plan_rewrite(&self) -> Result<Option<RetentionPlan>, String> {
@@ -241,11 +230,15 @@ impl Cluster for NodeCluster {
             return Ok(None);
         }
         self.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
-        plan_holds(&node, &self.control.get_state()).await.map(Some)
+        Ok(Some(plan_holds(&node, &self.control.get_state()).await))
     }
 
     async fn update_plan(&self, plan: &Arc<RetentionPlan>) -> Result<Option<Arc<RetentionPlan>>, String> {
-        self.plan_updater.update_plan(&*self.get_node()?, plan).await
+        Ok(self.plan_updater.update_plan(&*self.get_node()?, plan).await)
+    }
+
+    async fn prepare_decision(&self, shard: &ShardView) -> Result<(), String> {
+        decided_shards::prepare_decision(&*self.get_node()?, shard).await
     }
 
     fn get_expiry_set(&self) -> ExpirySet {
@@ -333,25 +326,6 @@ impl Cluster for NodeCluster {
     }
 }
 
-/// Whether only an operator's command may delete anything, because of a recent restore or rollback.
-fn is_retention_paused(node: &Node) -> bool {
-    let pause_end = get_retention_pause_end(&node.control.get_state());
-    pause_end.is_some_and(|end| node.get_confirmed_time().is_none_or(|now| now < end))
-}
-
-/// Returns the earliest end of the pause of scheduled retention, if there is one at `time`.
-pub fn find_retention_pause(state: &ControlState, time: i64) -> Option<i64> {
-    let end = get_retention_pause_end(state).filter(|end| time < *end)?;
-    Some(if state.is_being_restored() { time.saturating_add(RESTORE_GRACE_NS) } else { end })
-}
-
-fn get_retention_pause_end(state: &ControlState) -> Option<i64> {
-    let refusal_time = state.findings.find_latest(FindingKind::WitnessRefusal).map(|finding| finding.reported_at);
-    let acceptance_time = state.list_gaps().into_iter().filter_map(|gap| gap.acceptance.and(gap.to)).max();
-    let pause_start = state.restorations.last().map(|last| last.time).max(refusal_time).max(acceptance_time);
-    pause_start.map(|time| time.saturating_add(RESTORE_GRACE_NS))
-}
-
 /// Which rules a pass applies.
 pub(crate) enum RuleChoice {
     /// Those whose grace period has ended.
@@ -385,7 +359,7 @@ pub(crate) async fn plan_retention(node: &Node, choice: RuleChoice) -> Result<Op
     }
     let site_rules = site_rules::list_site_rules(&state, &cutoffs, &site_cutoffs, now);
     let (type_cutoffs, default_cutoff) = (cutoffs.type_cutoffs, cutoffs.default_cutoff);
-    Ok(Some(RetentionPlan { type_cutoffs, default_cutoff, site_rules, ..plan_holds(node, &state).await? }))
+    Ok(Some(RetentionPlan { type_cutoffs, default_cutoff, site_rules, ..plan_holds(node, &state).await }))
 }
 
 /// Returns the sequences at which a later boot has replaced a cited entry. Their headers prove the status `lost_tail`.
@@ -406,7 +380,7 @@ fn iter_restarted_chains(robot: &cbb_control_state::Robot) -> impl Iterator<Item
 }
 
 /// Returns a plan without a rule, with what retention must keep according to the confirmed `state`.
-async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> Result<RetentionPlan, String> {
+async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> RetentionPlan {
     let mut plan = RetentionPlan {
         policy_version: state.retention.get_policy_version(&state.holds),
         kept_headers: list_lost_tail_targets(state),
@@ -417,9 +391,8 @@ async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> Result<RetentionP
         ..RetentionPlan::default()
     };
     for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
-        (holds::protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await)
-            .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
+        holds::protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await;
     }
-    case_holds::protect_cases(node, state, 0, &mut plan).await?;
-    Ok(plan)
+    case_holds::protect_cases(node, state, 0, &mut plan).await;
+    plan
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, NodeStatus, SiteStatus};
 use cbb_control_state::{ControlState, Site};
 use cbb_evidence::SiteScope;
-use cbb_format::{NANOSECONDS_PER_SECOND, RobotId};
+use cbb_format::{NANOSECONDS_PER_SECOND, RobotId, SiteId};
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use super::{collect_node_status, count_missing_copies};
 use crate::Node;
 use crate::finding_scope::contains_finding;
 use crate::findings::format_finding_kind;
-use crate::history::find_retention_pause;
+use crate::history::{find_retention_pause, list_hold_problems};
 use crate::node_state::uploads::{STALL_TIMEOUT, UploadStatus};
 
 /// Longer than a node waits for a paused peer while it counts missing copies.
@@ -33,8 +33,8 @@ struct GetStatus;
 impl Rpc for GetStatus {
     const METHOD: &'static str = "status.get";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    /// The node's status and its connected robots, or `None` while it stops.
-    type Response = Option<(NodeStatus, Vec<(RobotId, UploadStatus)>)>;
+    /// The node's status, its connected robots and its problems that concern one site, or `None` while it stops.
+    type Response = Option<(NodeStatus, (Vec<(RobotId, UploadStatus)>, Vec<(SiteId, String)>))>;
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
@@ -45,7 +45,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
             let node = node?;
             let missing_copies = Some(count_missing_copies(&node).await);
             let robots = node.samples.robot_progress.sample_uploads(&node.replica, &node.store);
-            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, robots))
+            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, (robots, list_hold_problems(&node))))
         }
     });
 }
@@ -156,10 +156,13 @@ pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterSt
     let state = node.control.get_state();
     let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &GetStatus, STATUS_TIMEOUT));
     let mut uploads = BTreeMap::<RobotId, UploadStatus>::new();
-    let mut nodes = Vec::new();
+    let (mut nodes, mut hold_problems) = (Vec::new(), Vec::new());
     for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
-        let (details, robots) = response.ok().flatten().unzip();
-        for (robot, upload) in robots.unwrap_or_default() {
+        let (details, lists) = response.ok().flatten().unzip();
+        let (robots, site_problems) = lists.unwrap_or_default();
+        let is_visible = |id: SiteId| state.sites.get(id).is_some_and(|site| scope.contains(&site.name));
+        hold_problems.extend(site_problems.into_iter().filter(|(site, _)| is_visible(*site)).map(|(_, text)| text));
+        for (robot, upload) in robots {
             uploads.entry(robot).or_default().merge(upload);
         }
         nodes.push(MemberStatus {
@@ -181,7 +184,7 @@ pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterSt
     let case_problems = cbb_cases::policy::list_problems(&state, scope, node.get_wall_time());
     ClusterStatus {
         fleet: state.fleet.name.clone(),
-        problems: [list_problems(node, &nodes, &sites), case_problems].concat(),
+        problems: [list_problems(node, &nodes, &sites), case_problems, hold_problems].concat(),
         sites,
         live_events_per_second: details().map(|details| details.live_events_per_second).sum(),
         missing_copies: MissingCopies {

@@ -16,8 +16,11 @@ use cbb_platform::WorkClass;
 use super::saved_ranges::list_saved_ranges;
 use super::selected_events::{EvaluatedHold, SelectedEvents};
 use crate::Node;
-use crate::history::holds::{SlicedQuery, protect_hold};
+use crate::history::holds::protect_hold;
 use crate::history::losses::list_chain_losses;
+use crate::history::pause::may_delete_unattended;
+use crate::history::sliced_query::SlicedQuery;
+use crate::node_state::history::WaitCause;
 use crate::operations::lineage::check_deletion;
 
 /// A new hold or case fails a commit. This many evaluations are tried.
@@ -39,6 +42,12 @@ impl Decision {
     pub fn has_new_payloads(&self) -> bool {
         self.changes.iter().any(|change| matches!(change, ExpiryChange::Erase { .. }))
     }
+
+    /// Iterates over the holds that keep selected events, and that can keep fewer once their wait has ended.
+    pub fn iter_waits(&self) -> impl Iterator<Item = (&String, &WaitCause)> {
+        let holds = self.events.holds.iter().filter(|hold| hold.event_count > 0);
+        holds.filter_map(|hold| Some((&hold.name, hold.wait_cause.as_ref()?)))
+    }
 }
 
 /// Returns the time in which the events of `erasure` were recorded.
@@ -47,16 +56,15 @@ pub(super) fn get_recording_window(erasure: &Erasure) -> TimeInterval {
     TimeInterval { earliest: erasure.selection.from, latest }
 }
 
-async fn evaluate_holds(node: &Node, state: &Arc<ControlState>) -> Result<Vec<EvaluatedHold>, String> {
+async fn evaluate_holds(node: &Node, state: &Arc<ControlState>) -> Vec<EvaluatedHold> {
     let mut holds = Vec::new();
     for hold in Vec::from_iter(state.iter_holds().filter(|hold| hold.released_at.is_none())) {
         let mut plan = RetentionPlan { losses: list_chain_losses(state), ..RetentionPlan::default() };
-        (protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await)
-            .map_err(|cause| format!("cannot determine what a hold of site {} needs: {cause}", hold.selection.site))?;
+        let wait_cause = protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await;
         let (name, site) = (hold.name.clone(), hold.selection.site);
-        holds.push(EvaluatedHold { name, site, plan, event_count: 0, is_near: false });
+        holds.push(EvaluatedHold { name, site, plan, wait_cause, event_count: 0, is_near: false });
     }
-    Ok(holds)
+    holds
 }
 
 /// Adds the results of `selection` to `events`. Returns the robots that can have further ones.
@@ -78,7 +86,7 @@ async fn select_events(
         incomplete_robots.extend(summary.suspensions.iter().map(|span| span.robot.clone()));
         if summary.event_count > 0 {
             if events.holds.is_empty() {
-                events.holds = evaluate_holds(node, state).await?;
+                events.holds = evaluate_holds(node, state).await;
             }
             let (mut moved_events, state) = (std::mem::take(events), state.clone());
             let add_answer = move || {
@@ -165,15 +173,26 @@ async fn commit_decision(
     Ok(())
 }
 
-/// As [`decide_erasure`], and commits the result.
+/// Fails unless the cluster may delete without an operator's command, as for scheduled retention.
+async fn check_unattended_erasure(node: &Node) -> Result<(), String> {
+    check_deletion(node, true).await?;
+    let cause = "deletions are paused after a restore or a rollback; check the holds, and repeat `cbb erase`";
+    may_delete_unattended(node).await?.then_some(()).ok_or_else(|| cause.to_owned())
+}
+
+/// As [`decide_erasure`], and commits the result. `is_unattended` means that no operator has asked for this evaluation.
 pub(super) async fn decide_and_commit(
     node: &Node,
     erasure: &Erasure,
     robots: Option<&BTreeSet<RobotId>>,
+    is_unattended: bool,
 ) -> Result<Decision, String> {
     let mut attempt_count = 1;
     loop {
         let decision = decide_erasure(node, erasure, robots).await?;
+        if is_unattended && decision.has_new_payloads() {
+            check_unattended_erasure(node).await?;
+        }
         match commit_decision(node, erasure, &decision).await {
             Err(cbb_consensus::ControlError::Refused(_)) if attempt_count < MAX_ATTEMPTS => attempt_count += 1,
             result => return result.map(|()| decision).map_err(|error| error.to_string()),

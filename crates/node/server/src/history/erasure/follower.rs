@@ -9,7 +9,7 @@ use cbb_format::{FindingKind, RobotId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::evaluation::{decide_and_commit, get_recording_window};
+use super::evaluation::{Decision, decide_and_commit, get_recording_window};
 use super::purge::purge_payloads;
 use super::saved_ranges::{SavedRanges, list_saved_ranges, register_handler};
 use crate::Node;
@@ -23,6 +23,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// The [`SavedRanges::forked_count`] that this node has last evaluated, by erasure and robot.
 type ForkedCounts = BTreeMap<(u64, RobotId), u64>;
+
+/// For each erasure that this node has evaluated in full: the holds whose waits have kept its events since.
+type AwaitedHolds = BTreeMap<u64, BTreeSet<String>>;
 
 pub(crate) fn start_following(node: &Arc<Node>) {
     register_handler(node);
@@ -66,14 +69,21 @@ async fn update_erasure(
     erasure: &Erasure,
     active_holds: &BTreeSet<String>,
     forked_counts: &mut ForkedCounts,
+    awaited_holds: &mut AwaitedHolds,
 ) -> Result<bool, String> {
     let (state, id) = (node.control.get_state(), erasure.id);
-    let robots = state
-        .erasures
-        .get_evaluation(id)
-        .and_then(|evaluation| list_watched_robots(&state, erasure, evaluation, active_holds));
+    // Another node's evaluation does not show which of its holds have waited.
+    let has_ended_wait = |evaluation: &ErasureEvaluation| match awaited_holds.get(&id) {
+        Some(names) => names.iter().any(|name| !node.history.hold_waits.has_wait(name)),
+        None => !evaluation.holds.is_empty(),
+    };
+    let evaluation = state.erasures.get_evaluation(id).filter(|evaluation| !has_ended_wait(evaluation));
+    let robots = evaluation.and_then(|evaluation| list_watched_robots(&state, erasure, evaluation, active_holds));
+    let list_awaited = |decision: &Decision| BTreeSet::from_iter(decision.iter_waits().map(|(name, _)| name.clone()));
     let Some([mut due, watched]) = robots else {
-        return Ok(decide_and_commit(node, erasure, None).await?.has_new_payloads());
+        let decision = decide_and_commit(node, erasure, None, true).await?;
+        awaited_holds.insert(id, list_awaited(&decision));
+        return Ok(decision.has_new_payloads());
     };
     let (windows, mut new_counts) = (watched.iter().map(|robot| (*robot, get_recording_window(erasure))), Vec::new());
     for (&robot, saved) in watched.iter().zip(list_saved_ranges(node, &state, windows.collect()).await?) {
@@ -83,9 +93,13 @@ async fn update_erasure(
             new_counts.push(((id, robot), saved.forked_count));
         }
     }
-    let has_new_payloads = !due.is_empty() && decide_and_commit(node, erasure, Some(&due)).await?.has_new_payloads();
+    if due.is_empty() {
+        return Ok(false);
+    }
+    let decision = decide_and_commit(node, erasure, Some(&due), true).await?;
+    awaited_holds.entry(id).and_modify(|names| names.extend(list_awaited(&decision)));
     forked_counts.extend(new_counts);
-    Ok(has_new_payloads)
+    Ok(decision.has_new_payloads())
 }
 
 async fn follow_erasures(node: Weak<Node>, purge_requests: mpsc::UnboundedSender<u64>) {
@@ -94,7 +108,7 @@ async fn follow_erasures(node: Weak<Node>, purge_requests: mpsc::UnboundedSender
         (node.control.subscribe(), job)
     };
     let Some((mut states, job)) = node.upgrade().map(register) else { return };
-    let mut forked_counts = ForkedCounts::new();
+    let (mut forked_counts, mut awaited_holds) = (ForkedCounts::new(), AwaitedHolds::new());
     while states.wait_for(|state| state.erasures.iter().len() > 0).await.is_ok() {
         let Some(node) = node.upgrade() else { return };
         let (state, started_at, mut result) = (node.control.get_state(), Instant::now(), Ok(()));
@@ -102,12 +116,15 @@ async fn follow_erasures(node: Weak<Node>, purge_requests: mpsc::UnboundedSender
             let holds = state.iter_holds().filter(|hold| hold.released_at.is_none()).map(|hold| hold.name.clone());
             let active_holds = BTreeSet::from_iter(holds);
             for (erasure, _) in Vec::from_iter(state.erasures.iter()) {
-                match update_erasure(&node, erasure, &active_holds, &mut forked_counts).await {
+                match update_erasure(&node, erasure, &active_holds, &mut forked_counts, &mut awaited_holds).await {
                     Ok(true) => _ = purge_requests.send(erasure.id),
                     Ok(false) => {}
                     Err(cause) => result = Err(cause),
                 }
             }
+        }
+        if !node.control.is_leader() {
+            awaited_holds.clear();
         }
         job.record_result(&result);
         drop(node);

@@ -21,7 +21,7 @@ use evaluation::{Decision, decide_and_commit, decide_erasure};
 use tokio::sync::watch;
 
 use crate::Node;
-use crate::node_state::history::RunResult;
+use crate::node_state::history::{RunResult, WaitCause};
 
 pub(super) use follower::start_following;
 
@@ -74,9 +74,14 @@ async fn run_erasure(
 ) -> Result<ErasureReport, String> {
     let (decision, mut errors) = match is_dry_run {
         true => (decide_erasure(node, erasure, None).await?, purge::check_nodes(node).await),
-        false => (decide_and_commit(node, erasure, None).await?, purge::purge_payloads(node, vec![erasure.id]).await),
+        false => {
+            (decide_and_commit(node, erasure, None, false).await?, purge::purge_payloads(node, vec![erasure.id]).await)
+        }
     };
     let (state, Decision { events, evaluation, .. }) = (&decision.state, &decision);
+    if decision.iter_waits().any(|(_, cause)| matches!(cause, WaitCause::FailedEvaluation(_))) {
+        errors.push("a hold that cannot be evaluated keeps selected events; `cbb status` has the cause".into());
+    }
     let reveal_name = |name: &str, site| visible_sites.contains(&site).then(|| name.to_owned());
     let holds = events
         .holds

@@ -9,6 +9,8 @@ use cbb_evidence::{Answer, Event};
 use cbb_expiry::{ErasedRanges, ExpiryChange, TypeSelection};
 use cbb_format::{ChainId, SequenceRange, SequenceSet, SiteId, TimeInterval};
 
+use crate::node_state::history::WaitCause;
+
 /// A bundle has whole records and leaves, so it can have payloads this many sequences from those that its hold names.
 const MAX_BUNDLED_DISTANCE: u64 = 4096;
 
@@ -18,6 +20,7 @@ pub(super) struct EvaluatedHold {
     pub site: SiteId,
     /// It has only this hold.
     pub plan: RetentionPlan,
+    pub wait_cause: Option<WaitCause>,
     pub event_count: u64,
     /// Whether the bundle of the hold can have a selected payload.
     pub is_near: bool,
@@ -102,7 +105,10 @@ impl SelectedEvents {
                 () => self.robot_counts.entry(robot.name.clone()).or_default(),
             } += 1;
         }
-        counted.insert(span);
+        // Another slice can select the events between those that name a robot of this slice as a subject.
+        for run in events.split(Event::is_context).filter(|run| !run.is_empty()) {
+            counted.insert(SequenceRange::new(run[0].sequence(), run[run.len() - 1].sequence()));
+        }
         let is_erased = |event: &Event<'_>| !event.is_context() && !held_sequences.contains(&event.sequence());
         self.add_ranges(robot, events, is_erased);
     }
