@@ -244,3 +244,30 @@ async fn trigger_with_a_condition_matches_the_events_that_an_erasure_only_withho
     wait_until("each collision has a case", has_all_matches).await;
     cart.finish().await;
 }
+
+#[tokio::test]
+async fn radius_ignores_a_pose_that_a_later_zone_has_ended() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    cluster.run("trigger create crash --type collision --radius 5").await.assert_success();
+    let undock = json!({"type": "undock", "zone": "charger", "pose": {"x": 1.0, "y": 1.0, "heading": 0.0}});
+    let events = [undock, json!({"type": "enter", "zone": "dock-7"}), json!({"type": "collision"})];
+    let case = wait_for_match(&cluster, &record_with(&cluster, "cart", "", &events).await[2]).await;
+    assert_eq!((&case["selection"]["near"], &case["selection"]["zones"]), (&Value::Null, &json!(["dock-7"])));
+}
+
+#[tokio::test]
+async fn match_has_neither_the_pose_nor_the_zone_of_an_earlier_site() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    cluster.run("site create depot").await.assert_success();
+    cluster.run("trigger create crash --type collision --radius 5").await.assert_success();
+    let pose = json!({"x": 1.0, "y": 1.0, "heading": 0.0});
+    record_event(&cluster, "cart", json!({"type": "home", "retained": true, "zone": "charger", "pose": pose})).await;
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart --type home", 1).await;
+    cluster.run("robot move cart --site depot").await.assert_success();
+    cluster.run("trigger create stops --type stop").await.assert_success();
+    let case = wait_for_match(&cluster, &record_event(&cluster, "cart", json!({"type": "collision"})).await).await;
+    assert_eq!(case["site"], "depot");
+    assert!(case["selection"]["near"].is_null() && case["selection"]["zones"][0].is_null(), "{case}");
+    let stop = record_event(&cluster, "cart", json!({"type": "stop", "zone": "bay"})).await;
+    assert_eq!(wait_for_match(&cluster, &stop).await["selection"]["zones"], json!(["bay"]));
+}

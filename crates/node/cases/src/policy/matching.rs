@@ -95,6 +95,15 @@ impl<'a> BatchPlanner<'a> {
         if self.trigger.rule.radius.is_some() { event.position.is_none() } else { event.is_late() }
     }
 
+    /// Returns when the robot of `event` has moved to its site, if it has moved and the case would select by its zone.
+    pub fn find_zone_arrival(&self, event: &Match) -> Option<i64> {
+        let has_radius = event.position.is_some() && self.trigger.rule.radius.is_some();
+        let (site, robot) =
+            (self.state.sites.get_by_name(&event.site)?, self.state.robots.get_by_name(&event.event.robot)?);
+        let mut moves = robot.site_history.iter().skip(1).filter(|_| !has_radius && !event.zones.is_empty());
+        Some(moves.rfind(|stay| stay.site == site.id && stay.since <= event.interval.latest)?.since)
+    }
+
     fn has_quota(&self, site: &str) -> bool {
         let site_cases = || self.cases.get(site).into_iter().flatten().filter(|case| !case.is_overflow);
         site_cases().filter(|case| case.opened_at > self.time - HOUR_NS).count() < MAX_CASES_PER_HOUR

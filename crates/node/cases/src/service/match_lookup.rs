@@ -1,5 +1,7 @@
 //! Reads the time and the location of a match from its robot's record.
 
+use std::cmp::Reverse;
+
 use cbb_control_state::CaseEvent;
 use cbb_evidence::{Event, Interval, Reason, Selection};
 use cbb_format::{Pose, TimeInterval};
@@ -79,26 +81,43 @@ pub(super) async fn locate_match(
         let spans = result.iter().flat_map(|result| &result.get_answer().get_summary().incomplete);
         event.loss_start = spans.filter(|span| span.reason == Reason::Overflow).map(|span| span.from).min();
     }
-    if planner.needs_location(&event) { add_location(&queries, event).await } else { Ok(event) }
+    if planner.needs_location(&event) {
+        event = add_location(&queries, event).await?;
+    }
+    if let Some(arrival) = planner.find_zone_arrival(&event) {
+        remove_inherited_zone(&queries, &mut event, arrival).await?;
+    }
+    Ok(event)
 }
 
-/// Adds the location that the robot of `event` has last recorded before the event's time.
+/// Whether `entry` locates the robot of `event`, and not a vehicle that it observes, and is not after `event`.
+fn is_own_entry(entry: &Event<'_>, event: &CaseEvent) -> bool {
+    entry.robot() == event.robot && entry.sequence() <= event.sequence && entry.get_vehicle().is_none()
+}
+
+/// Adds the location that was in force for the robot of `event` at the event's time.
 async fn add_location(queries: &ScopedEngine, mut event: Match) -> Result<Match, QueryError> {
-    let (estimate, CaseEvent { robot, sequence, .. }) = (event.estimate_time(), &event.event);
+    let estimate = event.estimate_time();
     let to = if event.is_late() { estimate.time } else { estimate.interval.latest };
     let selection = select_robot(&event, estimate.interval.earliest, to);
     let Some(result) = ignore_permanent_error(queries.run_query(selection).await)? else { return Ok(event) };
-    // An entry with a subject can be that of a bridge's vehicle.
-    let is_own =
-        |event: &Event<'_>| event.robot() == robot && event.sequence() <= *sequence && event.subjects().len() == 0;
-    let pose = result.get_answer().events().rev().filter(is_own).find_map(|event| event.pose());
-    let mut last_poses = result.get_answer().get_summary().last_poses.iter();
-    let last_pose = last_poses.find(|pose| pose.robot == *robot && pose.vehicle.is_none()).map(|pose| pose.pose);
-    event.position = event.position.or(pose.or(last_pose).map(convert_pose));
+    let answer = result.get_answer();
+    let is_earlier = |entry: &Event<'_>| is_own_entry(entry, &event.event) && entry.entry_interval().earliest <= to;
+    let mut entries = Vec::from_iter(answer.loaded_events().filter(is_earlier));
+    entries.sort_by_key(|entry| Reverse(entry.sequence()));
+    let zone = entries.first().and_then(|entry| entry.zone());
+    // Any other loaded pose, such as that of a retained event, can precede a loss or a move to this site.
+    let last_poses = &answer.get_summary().last_poses;
+    let is_current = |entry: &&Event<'_>| {
+        (entry.is_listed() && !entry.is_context())
+            || last_poses.iter().any(|pose| (pose.chain, pose.sequence) == (entry.chain(), entry.sequence()))
+    };
+    // A change of the zone ends a pose.
+    let zone_entries = entries.iter().take_while(|entry| entry.zone() == zone);
+    event.position =
+        event.position.or(zone_entries.filter(is_current).find_map(|entry| entry.pose()).map(convert_pose));
     if event.is_late() && !event.zones.is_empty() {
-        let entries = result.get_answer().loaded_events().filter(is_own);
-        let earlier_entry = entries.filter(|entry| entry.entry_interval().earliest <= to).max_by_key(Event::sequence);
-        match earlier_entry.and_then(|entry| entry.zone()) {
+        match zone {
             Some(zone) if event.zones.iter().all(|known| known != zone) => event.zones.push(zone.to_owned()),
             Some(_) => {}
             // The case gets the whole site.
@@ -106,4 +125,18 @@ async fn add_location(queries: &ScopedEngine, mut event: Match) -> Result<Match,
         }
     }
     Ok(event)
+}
+
+/// Gives `event` the whole site if its robot had one of its zones at `arrival`. A robot repeats its last zone after a
+/// move, so that name can be of the earlier site.
+async fn remove_inherited_zone(queries: &ScopedEngine, event: &mut Match, arrival: i64) -> Result<(), QueryError> {
+    let result = ignore_permanent_error(queries.run_query(select_robot(event, arrival, arrival)).await)?;
+    let entries = result.iter().flat_map(|result| result.get_answer().loaded_events());
+    let later_entries =
+        entries.filter(|entry| is_own_entry(entry, &event.event) && entry.entry_interval().latest >= arrival);
+    let zone = later_entries.min_by_key(Event::sequence).and_then(|entry| entry.zone());
+    if event.zones.iter().any(|known| Some(&**known) == zone) {
+        event.zones.clear();
+    }
+    Ok(())
 }
