@@ -56,9 +56,9 @@ pub struct CaptureReport {
     pub asked_robot_count: usize,
     /// The robots that have a saved event of the selection with a deferred payload.
     pub robots: Vec<RobotCapture>,
-    /// Those of `robots`, and of the robots that the selection names, whose events of the window are not all saved yet.
+    /// The asked robots whose events of the window are not all saved yet.
     pub awaited_robots: Vec<String>,
-    /// Whether the window has not ended, or has just ended.
+    /// Whether the window has not ended, or has just ended and some robot has not sealed it yet.
     pub window_open: bool,
     /// The warnings of the selection's answer.
     #[schema(value_type = Vec<Object>)]

@@ -2,6 +2,7 @@
 
 mod access;
 mod bundles;
+mod captures;
 mod triggers;
 
 use jiff::Timestamp;

@@ -1,6 +1,6 @@
 //! Asks the robots of a selection for their deferred payloads, and reports what has become of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_api::capture::{CaptureReport, PayloadSpan, PayloadStatus, RobotCapture};
 use cbb_control_state::ControlState;
@@ -92,8 +92,8 @@ impl QuerySession {
         for (stream, events) in &events {
             requests.entry(stream.robot).or_default().push((stream.chain, get_sequences(events)));
         }
-        let (window, asked_robot_count) =
-            (TimeInterval { earliest: selection.from, latest: selection.to }, requests.len());
+        let window = TimeInterval { earliest: selection.from, latest: selection.to };
+        let asked_robots = BTreeSet::from_iter(requests.keys().copied());
         // A robot discards a payload once it is saved. So a payload is gone only if the replicas lack it after the reply.
         let replies = self.fetcher.replica.capture_payloads(window, requests).await;
         let copies = self
@@ -114,15 +114,18 @@ impl QuerySession {
         let summary = answer.get_summary();
         let can_have_more =
             |reason| matches!(reason, Reason::NotSealed | Reason::BacklogPending | Reason::ReplicasUnavailable);
-        let is_relevant = |name: &String| robots.contains_key(name.as_str()) || selection.robots.contains(name);
-        let spans = summary.incomplete.iter().filter(|span| can_have_more(span.reason) && is_relevant(&span.robot));
+        let is_asked =
+            |name: &String| self.state.robots.get_by_name(name).is_some_and(|robot| asked_robots.contains(&robot.id));
+        let spans = summary.incomplete.iter().filter(|span| can_have_more(span.reason) && is_asked(&span.robot));
         let mut awaited_robots = Vec::from_iter(spans.map(|span| span.robot.clone()));
         awaited_robots.dedup();
         let report = CaptureReport {
-            asked_robot_count,
+            asked_robot_count: asked_robots.len(),
             robots: robots.into_values().collect(),
             awaited_robots,
+            // A robot that is not asked yet either seals the window soon, or is asked by a later call.
             window_open: selection.to > now
+                || summary.incomplete.iter().any(|span| !is_asked(&span.robot))
                 || answer.get_robots().iter().any(|robot| {
                     now.saturating_sub(selection.to) < MAX_SEAL_AGE_NS && robot.has_pending_watermark(selection.to)
                 }),
@@ -147,12 +150,13 @@ impl QuerySession {
         events
     }
 
-    /// Returns the selected robots, and those whose record does not show where they were.
+    /// Returns the selected robots, and those whose record does not show where they were. A suspended one can record offline.
     fn list_asked_robots<'a>(&'a self, answer: &'a Answer, now: i64) -> impl Iterator<Item = RobotId> + 'a {
         let summary = answer.get_summary();
         let missing_spans =
             summary.incomplete.iter().filter(move |span| now.saturating_sub(span.from) > MAX_SEAL_AGE_NS);
         let names = summary.selected.iter().chain(missing_spans.map(|span| &span.robot));
+        let names = names.chain(summary.suspensions.iter().map(|span| &span.robot));
         names.filter_map(|name| Some(self.state.robots.get_by_name(name)?.id))
     }
 

@@ -1,6 +1,6 @@
 //! Asks robots for their deferred payloads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::session_table::{RobotSession, SessionTable};
 use crate::local_node::LocalNode;
@@ -26,6 +26,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a request is repeated to a robot that connects.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// The interval at which a node that has started asks a peer for its requests doubles between these bounds.
+const MIN_RECOVERY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RECOVERY_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_REQUESTS_PER_ROBOT: usize = 16;
 /// The id of a request whose reply nobody awaits.
 const UNAWAITED_ID: u64 = 0;
@@ -38,7 +41,7 @@ pub type HeldPayloads = Vec<(ChainId, SequenceSet)>;
 struct StoredRequest {
     window: TimeInterval,
     ranges: RequestedPayloads,
-    requested_at: Instant,
+    expires_at: Instant,
 }
 
 #[derive(Default)]
@@ -49,14 +52,17 @@ pub(super) struct CaptureTable {
 }
 
 impl CaptureTable {
-    fn store_request(&self, robot: RobotId, window: TimeInterval, ranges: RequestedPayloads) {
-        let mut requests = self.requests.lock();
+    fn store_request(&self, robot: RobotId, window: TimeInterval, ranges: RequestedPayloads, lifetime: Duration) {
+        let (now, mut requests) = (Instant::now(), self.requests.lock());
         let requests = requests.entry(robot).or_default();
         let is_included = |request: &StoredRequest| {
-            window.earliest <= request.window.earliest && request.window.latest <= window.latest
+            window.earliest <= request.window.earliest
+                && request.window.latest <= window.latest
+                && request.expires_at <= now + lifetime
         };
-        requests.retain(|request| !is_included(request) && request.requested_at.elapsed() < REQUEST_LIFETIME);
-        requests.push(StoredRequest { window, ranges, requested_at: Instant::now() });
+        requests.retain(|request| !is_included(request) && now < request.expires_at);
+        requests.push(StoredRequest { window, ranges, expires_at: now + lifetime });
+        requests.sort_by_key(|request| request.expires_at);
         requests.drain(..requests.len().saturating_sub(MAX_REQUESTS_PER_ROBOT));
     }
 
@@ -64,9 +70,7 @@ impl CaptureTable {
     pub fn repeat_requests(&self, session: &RobotSession) {
         let requests = self.requests.lock();
         let requests = requests.get(&session.robot).into_iter().flatten().filter(|_| session.takes_captures);
-        for StoredRequest { window, ranges, .. } in
-            requests.filter(|request| request.requested_at.elapsed() < REQUEST_LIFETIME)
-        {
+        for StoredRequest { window, ranges, .. } in requests.filter(|request| Instant::now() < request.expires_at) {
             session.send(NodeMessage::Capture { id: UNAWAITED_ID, window: *window, ranges: ranges.clone() }, 0);
         }
     }
@@ -92,6 +96,17 @@ impl Rpc for Capture {
     type Response = Vec<(RobotId, HeldPayloads)>;
 }
 
+/// Asks a replica for the requests that it has stored for the robots of the caller's shards.
+#[derive(Serialize, Deserialize)]
+struct ListCaptures;
+
+impl Rpc for ListCaptures {
+    const METHOD: &'static str = "replica.list_captures";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    /// Each request with its remaining lifetime.
+    type Response = Vec<(RobotId, TimeInterval, RequestedPayloads, Duration)>;
+}
+
 /// Passes capture requests to the connections of their robots.
 pub(crate) struct Captures {
     node: Arc<LocalNode>,
@@ -104,11 +119,60 @@ pub(super) fn start(captures: &Arc<Captures>) {
         let replies = robots.into_iter().map(|(robot, ranges)| captures.ask_robot(robot, window, ranges));
         join_all(Vec::from_iter(replies)).await.into_iter().flatten().collect()
     });
+    captures.node.register(captures, |captures, caller, ListCaptures| async move { captures.list_requests(caller) });
+    captures.node.tasks.spawn(captures.clone().recover_requests());
 }
 
 impl Captures {
     pub fn new(node: &Arc<LocalNode>, sessions: &Arc<SessionTable>) -> Arc<Self> {
         Arc::new(Self { node: node.clone(), sessions: sessions.clone(), table: Default::default() })
+    }
+
+    fn list_requests(&self, caller: NodeId) -> <ListCaptures as Rpc>::Response {
+        let (state, now, mut listed) = (self.node.control.get_state(), Instant::now(), Vec::new());
+        for (&robot, requests) in &*self.table.requests.lock() {
+            if state.get_robot_shard(robot).is_some_and(|shard| shard.replicas.contains(&caller)) {
+                listed.extend(
+                    requests
+                        .iter()
+                        .filter(|request| now < request.expires_at)
+                        .map(|request| (robot, request.window, request.ranges.clone(), request.expires_at - now)),
+                );
+            }
+        }
+        listed
+    }
+
+    /// Copies the requests of the other replicas after a start. A robot connects to only some of its replicas.
+    async fn recover_requests(self: Arc<Self>) {
+        while !self.node.control.has_caught_up() {
+            sleep(MIN_RECOVERY_INTERVAL).await;
+        }
+        let state = self.node.control.get_state();
+        let shards = state.shards.iter().filter(|shard| shard.replicas.contains(&self.node.id));
+        let peers = BTreeSet::from_iter(shards.flat_map(|shard| shard.replicas).filter(|peer| *peer != self.node.id));
+        drop(state);
+        let copies = join_all(peers.into_iter().map(|peer| self.copy_requests(peer)));
+        // A peer that never answers has no older request by then.
+        let _ = timeout(REQUEST_LIFETIME, copies).await;
+    }
+
+    async fn copy_requests(&self, peer: NodeId) {
+        let (mut interval, mut robots) = (MIN_RECOVERY_INTERVAL, BTreeSet::new());
+        let requests = loop {
+            match self.node.mesh.call(peer, &ListCaptures, CALL_TIMEOUT).await {
+                Ok(requests) => break requests,
+                Err(_) => sleep(interval).await,
+            }
+            interval = (2 * interval).min(MAX_RECOVERY_INTERVAL);
+        };
+        for (robot, window, ranges, lifetime) in requests {
+            self.table.store_request(robot, window, ranges, lifetime.min(REQUEST_LIFETIME));
+            robots.insert(robot);
+        }
+        for session in robots.into_iter().flat_map(|robot| self.sessions.list_sessions(robot)) {
+            self.table.repeat_requests(&session);
+        }
     }
 
     async fn ask_robot(
@@ -119,7 +183,7 @@ impl Captures {
     ) -> Option<(RobotId, HeldPayloads)> {
         let table = &self.table;
         // A session that starts after the listing gets the stored request.
-        table.store_request(robot, window, ranges.clone());
+        table.store_request(robot, window, ranges.clone(), REQUEST_LIFETIME);
         let mut sessions = self.sessions.list_sessions(robot);
         sessions.retain(|session| session.takes_captures);
         let (id, (sender, reply)) = (table.last_id.fetch_add(1, Ordering::Relaxed) + 1, oneshot::channel());
