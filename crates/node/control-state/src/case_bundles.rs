@@ -53,7 +53,7 @@ pub struct CaseCoverage {
     pub unavailable_span_count: u64,
     /// The spans that the recorder has lost or deleted.
     pub lost_span_count: u64,
-    /// A checksum of the spans and of each robot's number of events.
+    /// A checksum of the spans, and of the numbers of events and of pending citations.
     pub fingerprint: u64,
 }
 

@@ -343,3 +343,57 @@ async fn capture_prints_no_date_for_a_missing_bound() {
     let output = cluster.run(&format!("capture {} --timeout 0", crate::robot_session::select_since(start))).await;
     assert!(output.stdout.contains("unbounded") && !output.stdout.contains("1677-"), "{}", output.stdout);
 }
+
+/// Opens the case `claim` for `selection`, and waits until its saved bundle is complete.
+async fn save_complete_case(cluster: &TestCluster, selection: &str) {
+    cluster.run(&format!("case create claim {selection}")).await.assert_success();
+    wait_for_case(cluster, "the bundle is saved", |case| case["complete"] == true && case["bundle_saved"] == true)
+        .await;
+}
+
+#[tokio::test]
+async fn complete_bundle_is_saved_again_when_a_cited_event_arrives() {
+    let cluster = start_with_stores(&["cart", "lift"]).await;
+    let (grant, start) =
+        (record_with(&cluster, "lift", "--offline", &[json!({"type": "grant"})]).await, Timestamp::now());
+    record_event(&cluster, "cart", json!({"type": "collision", "citations": [grant[0]["token"]]})).await;
+    save_complete_case(&cluster, &format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await)).await;
+
+    record_with(&cluster, "lift", "", &[]).await;
+    let has_cause = async || {
+        let answer = export_case(&cluster, "claim --saved").await;
+        list_field(&answer["events"], "type").contains(&"grant").then_some(())
+    };
+    wait_until("the saved bundle has the cited event", has_cause).await;
+}
+
+#[tokio::test]
+async fn complete_bundle_is_saved_again_when_an_observer_uploads() {
+    let (cluster, start) = (start_with_stores(&["cart", "controller"]).await, Timestamp::now());
+    let mut controller = RunningAgent::start(&cluster, "controller", "");
+    controller.save_event(json!({"type": "start"})).await;
+    controller.send_request(json!({"command": "pause_upload"})).await;
+    controller.send_request(json!({"type": "order", "subjects": ["cart"]})).await;
+    record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    save_complete_case(&cluster, &format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await)).await;
+
+    controller.send_request(json!({"command": "resume_upload"})).await;
+    wait_for_saved_types(&cluster, "claim", &["collision", "order"]).await;
+    controller.finish().await;
+}
+
+#[tokio::test]
+async fn complete_case_becomes_incomplete_when_a_loss_is_declared_later() {
+    let (cluster, start) = (start_with_stores(&["cart"]).await, Timestamp::now());
+    record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    save_complete_case(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+
+    let mut cart = RunningAgent::start(&cluster, "cart", "");
+    cart.save_event(json!({"type": "start"})).await;
+    let age_ms = Timestamp::now().duration_since(start).as_millis() as u64;
+    cart.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    wait_for_case(&cluster, "the loss is saved", |case| case["complete"] == false && case["bundle_saved"] == true)
+        .await;
+    assert!(list_reasons(&export_case(&cluster, "claim --saved").await).contains(&"cart overflow".to_owned()));
+    cart.finish().await;
+}

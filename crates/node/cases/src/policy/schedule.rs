@@ -11,6 +11,8 @@ const MAX_INTERVAL_NS: i64 = 10 * NANOSECONDS_PER_SECOND;
 const IDLE_FACTOR: i64 = 30;
 /// A poll that has waited for a timeout must not postpone the next one beyond a robot's buffer of deferred payloads.
 const MAX_IDLE_INTERVAL_NS: i64 = 60 * NANOSECONDS_PER_SECOND;
+/// The interval between two comparisons of an unchanged case doubles up to this.
+const MAX_COMPARISON_INTERVAL_NS: i64 = 300 * NANOSECONDS_PER_SECOND;
 
 /// Work on one case. An earlier variant goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +31,9 @@ pub enum Job {
     ProbeRobots,
     /// Checks whether an absent deferred payload has arrived.
     ProbePayloads,
+    /// Checks whether a query of the whole selection still matches the last evaluation. No answer is final: a cited event,
+    /// an observer's event, a late event or a declaration of a loss can arrive at any time.
+    Compare,
 }
 
 /// When a job may run again.
@@ -41,7 +46,7 @@ struct Backoff {
 /// What one node remembers about its jobs on one case. If this history is lost, the node only repeats some work.
 #[derive(Clone, Debug, Default)]
 pub struct JobHistory {
-    backoffs: [Backoff; 7],
+    backoffs: [Backoff; 8],
     /// The [`Case::selection_revision`] for which no robot has anything left to be asked for.
     pub requested_revision: Option<u64>,
     /// The [`Case::selection_revision`] of the last evaluation, unless something has changed since.
@@ -67,14 +72,19 @@ impl JobHistory {
     pub fn record_job(&mut self, job: Job, start: i64, end: i64, has_progressed: bool) {
         let backoff = &mut self.backoffs[job as usize];
         let (duration_ns, doubled_ns) = ((end - start).max(0), 2 * backoff.interval_ns);
-        backoff.interval_ns = doubled_ns.clamp(MIN_INTERVAL_NS, MAX_INTERVAL_NS);
+        let (max_interval_ns, max_idle_ns) = match job {
+            Job::Compare => (MAX_COMPARISON_INTERVAL_NS, MAX_COMPARISON_INTERVAL_NS),
+            _ => (MAX_INTERVAL_NS, MAX_IDLE_INTERVAL_NS),
+        };
+        backoff.interval_ns = doubled_ns.clamp(MIN_INTERVAL_NS, max_interval_ns);
         // The duration of any job other than a poll is mostly the duration of a timeout.
-        let is_poll = matches!(job, Job::ProbeRobots | Job::ProbePayloads | Job::RequestUploads) && !has_progressed;
+        let is_poll = matches!(job, Job::ProbeRobots | Job::ProbePayloads | Job::Compare | Job::RequestUploads)
+            && !has_progressed;
         let idle_ns = if is_poll { IDLE_FACTOR * duration_ns } else { duration_ns };
         if has_progressed {
             backoff.interval_ns = MIN_INTERVAL_NS;
         }
-        backoff.not_before = end + backoff.interval_ns.max(idle_ns.min(MAX_IDLE_INTERVAL_NS));
+        backoff.not_before = end + backoff.interval_ns.max(idle_ns.min(max_idle_ns));
     }
 }
 
@@ -110,6 +120,7 @@ pub fn list_jobs(case: &Case, history: &JobHistory, stores: &[BundleStore], wall
         (Job::Copy, is_open && lacks_copy),
         (Job::ProbeRobots, is_open && is_evaluated && history.can_improve),
         (Job::ProbePayloads, is_open && is_evaluated && history.lacks_payloads),
+        (Job::Compare, is_open && is_evaluated),
     ];
     let needed_jobs = jobs.into_iter().filter(|(_, is_needed)| *is_needed);
     needed_jobs.map(|(job, _)| (job, history.backoffs[job as usize].not_before)).collect()

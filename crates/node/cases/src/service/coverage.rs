@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use cbb_control_state::{Case, CaseCoverage, ControlState};
-use cbb_evidence::{Answer, AnswerSummary, Reason};
+use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Reason};
 use cbb_query::BundleSources;
+use serde::Serialize;
 
 const MAX_LISTED_ROBOTS: usize = 20;
 
@@ -23,8 +24,18 @@ pub(super) fn list_uncovered_robots(summary: &AnswerSummary) -> Vec<String> {
 pub(super) fn compute_fingerprint(summary: &AnswerSummary) -> u64 {
     let missing = summary.incomplete.iter().map(|span| (&span.robot, span.reason.as_str(), span.from, span.to));
     let suspended = summary.suspensions.iter().map(|span| (&span.robot, "suspended", span.from, span.to));
-    let spans = Vec::from_iter(missing.chain(suspended));
-    let digest = cbb_crypto::sha256(&[&postcard::to_stdvec(&spans).expect("serialization to a Vec cannot fail")]);
+    compute_checksum(&Vec::from_iter(missing.chain(suspended)))
+}
+
+/// Returns a checksum of the spans of `answer`, and of the numbers of its events and its pending citations.
+pub(super) fn compute_answer_fingerprint(answer: &Answer) -> u64 {
+    let (summary, citations) = (answer.get_summary(), answer.events().flat_map(|event| event.citations()));
+    let pending_count = citations.filter(|citation| citation.status == CitationStatus::Pending).count();
+    compute_checksum(&(compute_fingerprint(summary), summary.event_count, summary.context_count, pending_count))
+}
+
+fn compute_checksum(value: &impl Serialize) -> u64 {
+    let digest = cbb_crypto::sha256(&[&postcard::to_stdvec(value).expect("serialization to a Vec cannot fail")]);
     u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
@@ -51,6 +62,6 @@ pub fn summarize_coverage(state: &ControlState, case: &Case, answer: &Answer, so
         incomplete_robots,
         unavailable_span_count: count_spans(&[Reason::ReplicasUnavailable]) as u64,
         lost_span_count: count_spans(&[Reason::RecorderLoss, Reason::Expired]) as u64,
-        fingerprint: compute_fingerprint(summary),
+        fingerprint: compute_answer_fingerprint(answer),
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_api::capture::PayloadStatus;
 use cbb_control_state::{BundleStore, Case, CaseChange, CaseCommand, CaseCoverage, Command, ControlState, SavedBundle};
-use cbb_evidence::Selection;
+use cbb_evidence::{Reason, Selection};
 use cbb_format::NANOSECONDS_PER_SECOND;
 use cbb_platform::WorkClass;
 use cbb_query::{BundleSources, PayloadRanges, QueryResult, ScopedEngine};
@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::Components;
-use super::coverage::{compute_fingerprint, list_uncovered_robots, summarize_coverage};
+use super::coverage::{compute_answer_fingerprint, compute_fingerprint, list_uncovered_robots, summarize_coverage};
 use crate::convert_hold;
 use crate::policy::{Job, JobHistory, create_gone_payload_note, format_case_prefix};
 
@@ -45,6 +45,8 @@ pub(super) struct CaseProgress {
     pub history: JobHistory,
     /// `None` if only a whole evaluation can show an improvement.
     pub watched_robots: Option<WatchedRobots>,
+    /// The fingerprint of the last comparison. An export that was not saved must not be repeated for it.
+    pub compared_fingerprint: Option<u64>,
     /// The findings before this index cannot outdate the last evaluation.
     pub finding_count: usize,
     /// The deferred payloads that the last capture has reported as saved.
@@ -74,6 +76,7 @@ impl CaseJob {
             Job::Copy => self.copy_bundle().await,
             Job::ProbeRobots => self.probe_robots().await,
             Job::ProbePayloads => self.probe_payloads().await,
+            Job::Compare => self.compare_answer().await,
         }
     }
 
@@ -97,7 +100,7 @@ impl CaseJob {
             return Ok(false);
         }
         let selection = Selection { to: selection.to.min(limit), ..selection };
-        let report = self.open_queries().capture_payloads(selection).await.map_err(|error| error.to_string())?;
+        let mut report = self.open_queries().capture_payloads(selection).await.map_err(|error| error.to_string())?;
         let (progress, saved_count) = (&mut self.progress, report.count_payloads(PayloadStatus::Saved));
         let has_changed = std::mem::replace(&mut progress.saved_payload_count, saved_count) != saved_count;
         progress.history.evaluated_revision.take_if(|_| has_changed);
@@ -106,6 +109,8 @@ impl CaseJob {
         if let Some(note) = note.filter(|_| !report.window_open) {
             self.components.change_case(&self.case.name, CaseChange::AddNote(note)).await?;
         }
+        // A robot without a saved frame has the request, and the evaluation after its upload asks for its frames again.
+        report.awaited_robots.retain(|name| report.robots.iter().any(|robot| robot.robot == *name));
         progress.history.requested_revision = report.is_settled().then_some(self.case.selection_revision);
         Ok(has_changed)
     }
@@ -126,15 +131,28 @@ impl CaseJob {
         Ok(has_changed)
     }
 
+    async fn run_query(&self, selection: Selection) -> Result<QueryResult, String> {
+        self.open_queries().without_deferred_payloads().run_query(selection).await.map_err(|error| error.to_string())
+    }
+
+    async fn compare_answer(&mut self) -> Result<bool, String> {
+        let result = self.run_query(self.get_selection()?).await?;
+        let (answer, summary) = (result.get_answer(), result.get_answer().get_summary());
+        let is_unavailable = summary.incomplete.iter().any(|span| span.reason == Reason::ReplicasUnavailable);
+        if is_unavailable || !summary.is_registry_confirmed || !summary.is_fork_absence_confirmed {
+            return Ok(false);
+        }
+        let fingerprint = Some(compute_answer_fingerprint(answer));
+        let has_changed = std::mem::replace(&mut self.progress.compared_fingerprint, fingerprint) != fingerprint
+            && self.case.coverage.as_ref().map(|coverage| coverage.fingerprint) != fingerprint;
+        self.progress.history.evaluated_revision.take_if(|_| has_changed);
+        Ok(has_changed)
+    }
+
     async fn probe_robots(&mut self) -> Result<bool, String> {
         let Some(watched) = self.progress.watched_robots.clone() else { return self.evaluate().await };
         let selection = Selection { robots: watched.names.clone(), ..self.get_selection()? };
-        let result = self
-            .open_queries()
-            .without_deferred_payloads()
-            .run_query(selection)
-            .await
-            .map_err(|error| error.to_string())?;
+        let result = self.run_query(selection).await?;
         let summary = result.get_answer().get_summary();
         let (fingerprint, event_count) = (compute_fingerprint(summary), summary.event_count);
         let has_changed = (fingerprint, event_count) != (watched.fingerprint, watched.event_count);
@@ -156,7 +174,7 @@ impl CaseJob {
         if is_confirmed && (1..=Selection::MAX_NAMES).contains(&names.len()) {
             // The previous probe precedes this evaluation, so the bundle has all that the probe has seen.
             let previous = previous.filter(|previous| previous.names == names);
-            let first = WatchedRobots { names, fingerprint: coverage.fingerprint, event_count: 0 };
+            let first = WatchedRobots { names, fingerprint: compute_fingerprint(summary), event_count: 0 };
             self.progress.watched_robots = Some(previous.unwrap_or(first));
         }
         self.progress.history.can_improve =
@@ -172,6 +190,8 @@ impl CaseJob {
         let (result, sources) = export.map_err(|error| error.to_string())?;
         let coverage = summarize_coverage(&self.state, &case, result.get_answer(), &sources);
         self.watch_gaps(&result, &coverage);
+        // This export can have missed what the last comparison has seen.
+        self.progress.compared_fingerprint.take_if(|_| coverage.unavailable_span_count > 0);
         let is_of_other_history = |bundle: &&SavedBundle| bundle.coverage.history_id != coverage.history_id;
         let has_improved = match case.bundle.as_ref().filter(is_of_other_history) {
             Some(saved) => self.improve_restored_bundle(saved, (result, sources), coverage).await?,

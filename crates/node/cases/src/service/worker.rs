@@ -164,11 +164,15 @@ impl Worker {
         let (time, duration_ns) = (self.get_monotonic_time(), duration.as_nanos() as i64);
         let pause_ns = match job {
             // Each query asks incomplete robots to upload its window first, and a robot remembers only a few windows.
-            Job::ProbeRobots | Job::RequestUploads if is_above_quota(&self.components.control.get_state(), &case) => {
+            Job::ProbeRobots | Job::Compare | Job::RequestUploads
+                if is_above_quota(&self.components.control.get_state(), &case) =>
+            {
                 MAX_PROBE_PAUSE_NS
             }
             Job::Evaluate | Job::RequestUploads => (duration_ns - MAX_UNTHROTTLED_NS).clamp(0, MAX_EVALUATION_PAUSE_NS),
-            Job::ProbeRobots | Job::ProbePayloads => (PROBE_PAUSE_FACTOR * duration_ns).min(MAX_PROBE_PAUSE_NS),
+            Job::ProbeRobots | Job::ProbePayloads | Job::Compare => {
+                (PROBE_PAUSE_FACTOR * duration_ns).min(MAX_PROBE_PAUSE_NS)
+            }
             Job::Delete | Job::Save | Job::Copy => 0,
         };
         self.queue_pauses.insert(create_queue_key(&case, job), time + pause_ns);
