@@ -125,6 +125,9 @@ pub(crate) struct Partition {
     pub(crate) provisional_spans: BTreeMap<String, ProvisionalSpan>,
     /// By robot: the first and the last time of the events that have arrived after their time was scanned.
     pub(crate) late_spans: BTreeMap<String, (i64, i64)>,
+    /// By robot: the time that is scanned again once that suspended robot starts.
+    #[serde(default)]
+    pub(crate) suspended_spans: BTreeMap<String, (i64, i64)>,
     /// Where a repeated scan of the date continues, because a file was lost or changed.
     pub(crate) rescan_from: Option<i64>,
 }
@@ -137,7 +140,18 @@ impl Manifest {
     }
 }
 
+fn extend_span(spans: &mut BTreeMap<String, (i64, i64)>, robot: &str, window: Window) {
+    let (from, to) = spans.entry(robot.to_owned()).or_insert((window.from, window.to));
+    (*from, *to) = (window.from.min(*from), window.to.max(*to));
+}
+
 impl Partition {
+    /// Returns the scanned part of `window`, if a loss of `robot` in it would change the coverage.
+    pub(crate) fn find_lost_window(&self, robot: &str, window: Window) -> Option<Window> {
+        let (from, to) = self.scanned.filter(|_| !self.final_reasons.contains_key(robot))?;
+        Some(Window { from: from.max(window.from), to: to.min(window.to) }).filter(|part| part.from <= part.to)
+    }
+
     /// Records that `window` was scanned for all robots. It must adjoin what was scanned before.
     pub(crate) fn extend_scanned_window(&mut self, window: Window) {
         let (from, to) = self.scanned.unwrap_or((window.from, window.to));
@@ -146,8 +160,7 @@ impl Partition {
 
     /// Records that an event of `robot` within `window` has arrived at `now`, after its time was scanned.
     pub(crate) fn add_late_event(&mut self, robot: &str, window: Window, now: i64) {
-        let (from, to) = self.late_spans.entry(robot.to_owned()).or_insert((window.from, window.to));
-        (*from, *to) = (window.from.min(*from), window.to.max(*to));
+        extend_span(&mut self.late_spans, robot, window);
         if let Some(span) = self.provisional_spans.get_mut(robot).filter(|span| span.reason.is_some()) {
             (span.since, span.due_at) = (now, span.due_at.min(now + (span.to - span.from) / UPLOAD_RETRY_DIVISOR));
         }
@@ -163,6 +176,9 @@ impl Partition {
         now: i64,
     ) {
         use Reason::{BacklogPending, NotSealed, ReplicasUnavailable, TimeUnknown};
+        if scan.is_suspended {
+            extend_span(&mut self.suspended_spans, robot, window);
+        }
         let reason = scan
             .reason
             .map(Reason::as_str)
@@ -195,6 +211,7 @@ impl Partition {
             "to": self.scanned.map(|(_, to)| format_time(to)),
             "row_count": self.files.values().map(|file| file.row_count).sum::<usize>(),
             "possibly_incomplete": Vec::from_iter(reasons.iter().map(|(robot, reason)| json!({"robot": robot, "reason": reason}))),
+            "suspended": Vec::from_iter(self.suspended_spans.keys().filter(|robot| !reasons.contains_key(robot))),
             "incomplete": !reasons.is_empty() || has_registry_gap || is_changing || self.scanned.is_none(),
             "whole_date": is_scanned,
         });

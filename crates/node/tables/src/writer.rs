@@ -9,9 +9,9 @@ use cbb_control_state::{Command, ControlState, Site, Table, TableCommand};
 use cbb_convert::{FieldType, FieldTypes, ScanColumns, convert_fields};
 use cbb_evidence::{Selection, SiteScope, Window};
 use cbb_expiry::{ExpirySet, TypeSelection};
-use cbb_format::{NANOSECONDS_PER_SECOND, SiteId};
+use cbb_format::{NANOSECONDS_PER_SECOND, SiteId, loss, system};
 use cbb_platform::WorkClass;
-use cbb_query::{RobotScan, ScopedEngine, Search, SearchOutput, StreamCursor, StreamFilter};
+use cbb_query::{RobotScan, ScopedEngine, Search, SearchOutput, StreamCursor, StreamEvent, StreamFilter};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use tokio::sync::mpsc;
@@ -92,6 +92,8 @@ impl SiteWriter {
                 Err(error) => {
                     tracing::warn!(%error, table = self.table.name, site = %self.site, "a round of a table has failed");
                     self.reconciled_at = None;
+                    // The files can lack those rows, and the stored cursor can precede their events.
+                    self.recent_hashes.clear();
                 }
             }
             let request = states.wait_for(|state| state.tables.expiry_generation != generation);
@@ -218,14 +220,19 @@ impl Round<'_> {
 
     /// Records the events that have arrived after their time was scanned. Returns whether the stream has more.
     async fn read_stream(&mut self, now: i64) -> Result<bool, TableError> {
-        let (start, types) = (Instant::now(), self.writer.table.types.clone());
+        let (start, mut types) = (Instant::now(), self.writer.table.types.clone());
+        types.extend([system::BOOT, system::GENESIS].into_iter().chain(loss::iter_type_names()).map(str::to_owned));
         let filter = StreamFilter::new(Some(self.site.name.clone()), Vec::new(), types, &[], false)?;
         let scanned = Window { from: self.files.manifest.scanned_from, to: self.files.manifest.scanned_until };
         while start.elapsed() < WORK_DURATION {
             let cursor: StreamCursor = self.files.manifest.cursor.parse()?;
             let batch = self.queries.read_stream(&self.writer.components.transparency, &filter, &cursor).await?;
-            for event in batch.events.iter().filter(|event| event.interval.overlaps(scanned)) {
-                if !self.writer.recent_hashes.contains(&event.hash.to_string()) {
+            for event in &batch.events {
+                self.reopen_coverage(event, now);
+                if self.writer.table.types.contains(&event.event_type)
+                    && event.interval.overlaps(scanned)
+                    && !self.writer.recent_hashes.contains(&event.hash.to_string())
+                {
                     let window = Window { from: event.interval.earliest.max(0), to: event.interval.latest.min(now) };
                     let date = self.files.calendar.get_date(find_row_time(event.interval, now));
                     self.files.change_partition(date).add_late_event(&event.robot, window, now);
@@ -243,6 +250,26 @@ impl Round<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Has the time scanned again whose coverage `event` can withdraw. A start ends its robot's suspension for every earlier
+    /// window, and a declared loss reaches back as far as its type states.
+    fn reopen_coverage(&mut self, event: &StreamEvent, now: i64) {
+        let (robot, mut windows) = (&event.robot, Vec::new());
+        if [system::BOOT, system::GENESIS].contains(&event.event_type.as_str()) {
+            for (date, partition) in &mut self.files.manifest.partitions {
+                windows.extend(partition.suspended_spans.remove(robot).map(|(from, to)| (*date, Window { from, to })));
+            }
+        } else if let Some(max_age_ns) = loss::find_max_age_ns(&event.event_type) {
+            let from = event.entry_interval.earliest.saturating_sub_unsigned(max_age_ns);
+            let window = Window { from, to: event.entry_interval.latest };
+            for (date, partition) in &self.files.manifest.partitions {
+                windows.extend(partition.find_lost_window(robot, window).map(|part| (*date, part)));
+            }
+        }
+        for (date, window) in windows {
+            self.files.change_partition(date).add_late_event(robot, window, now);
+        }
     }
 
     /// Scans from the end of the scanned time up to `end`. Returns whether some of that is left.

@@ -26,7 +26,7 @@ pub(crate) fn get_entry_type(age_ns: u64) -> &'static str {
 }
 
 /// Returns the bound that `entry_type` states, if it is the type of such an entry.
-pub(crate) fn find_max_age_ns(entry_type: &str) -> Option<u64> {
+pub fn find_max_age_ns(entry_type: &str) -> Option<u64> {
     TYPES.iter().find(|(known_type, ..)| known_type == entry_type).map(|(.., bound_ns)| *bound_ns)
 }
 
@@ -43,6 +43,11 @@ pub fn get_max_declared_age_ns(summary: &Summary) -> u64 {
 /// Returns the first boot that a loss can reach if an entry of `boot` declares it, unless `boot_count` is 0.
 pub fn find_first_boot(boot: u32, boot_count: u16) -> Option<u32> {
     Some(boot.saturating_sub(boot_count.checked_sub(1)?.into()))
+}
+
+/// Returns the name of each type.
+pub fn iter_type_names() -> impl Iterator<Item = &'static str> {
+    TYPES.iter().map(|(name, ..)| name.as_str())
 }
 
 /// Returns the hash of each type, and the bound in nanoseconds that it states.

@@ -240,3 +240,115 @@ async fn needs_an_archive_an_administrator_and_distinct_column_names() {
     let entries = cluster.run("audit").await.assert_success().stdout;
     assert!(entries.contains("table.create") && entries.contains("table.list"), "{entries}");
 }
+
+/// Waits until the last coverage file of `stops` reaches past `time`, and returns it.
+async fn wait_for_scan(cluster: &TestCluster, time: Timestamp) -> Value {
+    let read_coverage = |path: PathBuf| {
+        let coverage: Value = serde_json::from_slice(&std::fs::read(path).ok()?).unwrap();
+        (coverage["to"].as_str()?.parse::<Timestamp>().unwrap() > time).then_some(coverage)
+    };
+    let find_coverage = async || list_table_files(cluster, "/_coverage.json").into_iter().find_map(read_coverage);
+    wait_until("the table has scanned the time", find_coverage).await
+}
+
+/// Returns a cluster with the table `stops`, which has one row of the suspended robot `cart`.
+async fn start_with_suspended_robot() -> TestCluster {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(create_stop(1)).await;
+    cluster.run("robot suspend cart").await.assert_success();
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart --type stop", 2).await;
+    agent.finish().await;
+    cluster.run("table create stops --type stop --select speed:int").await.assert_success();
+    wait_for_rows(&cluster, "/speed", json!([1])).await;
+    cluster
+}
+
+#[tokio::test]
+async fn names_a_suspended_robot_and_the_crash_of_its_offline_run() {
+    let cluster = start_with_suspended_robot().await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "--offline");
+    agent.send_request(json!({"type": "drive"})).await;
+    agent.send_request(json!({"command": "flush"})).await;
+    agent.kill().await;
+    let coverage = wait_for_scan(&cluster, Timestamp::now()).await;
+    assert_eq!((&coverage["incomplete"], &coverage["suspended"]), (&json!(false), &json!(["cart"])));
+    let agent = RunningAgent::start(&cluster, "cart", "");
+    wait_for_reason(&cluster, "cart", "unclean_restart").await;
+    agent.finish().await;
+}
+
+#[tokio::test]
+async fn late_row_is_added_after_a_round_whose_writes_have_failed() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    record_with(&cluster, "cart", "--offline", &[create_stop(1)]).await;
+    cluster.run("table create stops --type stop --select speed:int").await.assert_success();
+    wait_for_scan(&cluster, Timestamp::now() + jiff::SignedDuration::from_secs(1)).await;
+    let paths = list_table_files(&cluster, "/_coverage.json");
+    let directories = Vec::from_iter(paths.iter().map(|path| path.parent().unwrap()));
+    // After 30 days, only the event stream has a span scanned again.
+    advance_clocks(&cluster, 40).await;
+    let is_final = async || {
+        let path = list_table_files(&cluster, "/_manifest.json").pop()?;
+        let manifest: Value = serde_json::from_slice(&std::fs::read(path).ok()?).unwrap();
+        let get_partition =
+            |directory: &Path| &manifest["partitions"][directory.to_str().unwrap().rsplit_once('=').unwrap().1];
+        directories.iter().all(|directory| get_partition(directory)["provisional_spans"] == json!({})).then_some(())
+    };
+    wait_until("the spans are final", is_final).await;
+    wait_for_scan(&cluster, get_shifted_time(39)).await;
+    let count_failures = || {
+        let read_log = |index| std::fs::read_to_string(cluster.nodes.get_node_log_path(index)).unwrap();
+        let is_failure = |line: &&str| line.contains("a round of a table has failed") && line.contains("/date=");
+        (0..3).map(|index| read_log(index).lines().filter(is_failure).count()).sum::<usize>()
+    };
+    for directory in &directories {
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::write(directory, "").unwrap();
+    }
+    cluster.run("robot salvage --robot cart cart").await.assert_success();
+    wait_until("a round has failed", async || (count_failures() > 0).then_some(())).await;
+    directories.iter().for_each(|directory| std::fs::remove_file(directory).unwrap());
+    wait_for_rows(&cluster, "/speed", json!([1])).await;
+}
+
+/// Returns a cluster whose clocks pass midnight after the start of the agent of `cart`, that agent, and a time before midnight.
+async fn start_before_midnight() -> (TestCluster, RunningAgent, Timestamp) {
+    let mut lead_ns = 15 * cbb_format::NANOSECONDS_PER_SECOND;
+    loop {
+        let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+        let midnight = Timestamp::now() + jiff::SignedDuration::from_nanos(lead_ns);
+        let clock_offset_ns = DAY_NS - midnight.as_nanosecond() as i64 % DAY_NS;
+        let faults = NodeFaults { clock_offset_ns, ..NodeFaults::default() };
+        restart_nodes(&cluster, |_| faults.write_file(&cluster.get_path("cluster/faults.json")).unwrap()).await;
+        let mut agent = RunningAgent::start(&cluster, "cart", "");
+        agent.save_event(create_stop(1)).await;
+        let time = Timestamp::now();
+        if time + jiff::SignedDuration::from_secs(2) < midnight {
+            cluster.run("table create stops --type stop").await.assert_success();
+            wait_for_scan(&cluster, midnight + jiff::SignedDuration::from_nanos(clock_offset_ns)).await;
+            return (cluster, agent, time);
+        }
+        lead_ns *= 2;
+    }
+}
+
+#[tokio::test]
+async fn earlier_date_names_a_loss_that_is_declared_after_midnight() {
+    let (cluster, mut agent, start) = start_before_midnight().await;
+    let wait_for_earlier_date = async |description: &str, expected: Value| {
+        let has_reasons = async || {
+            let mut paths = list_table_files(&cluster, "/_coverage.json");
+            paths.sort();
+            let coverage: Value = serde_json::from_slice(&std::fs::read(paths.iter().nth_back(1)?).ok()?).unwrap();
+            (coverage["possibly_incomplete"] == expected).then_some(())
+        };
+        wait_until(description, has_reasons).await;
+    };
+    wait_for_earlier_date("the date is complete", json!([])).await;
+    let age_ms = Timestamp::now().duration_since(start).as_millis() as u64;
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    wait_for_earlier_date("the date names the loss", json!([{"robot": "cart", "reason": "overflow"}])).await;
+    agent.finish().await;
+}

@@ -152,6 +152,7 @@ fn encode_events<'a>(
             robot: event.robot().to_owned(),
             sequence: event.sequence(),
             hash: event.hash(),
+            event_type: event.event_type().to_owned(),
             zone: event.zone().map(str::to_owned),
             pose: event.pose(),
             interval: event.interval(),

@@ -56,6 +56,7 @@ pub struct StreamEvent {
     pub robot: String,
     pub sequence: u64,
     pub hash: Hash,
+    pub event_type: String,
     pub zone: Option<String>,
     pub pose: Option<Pose>,
     /// The bounds of the true time, by the anchors that are saved so far.

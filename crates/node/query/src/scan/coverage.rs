@@ -231,4 +231,6 @@ pub struct RobotScan {
     pub has_unread_payloads: bool,
     /// Whether an upload can still change a row.
     pub is_provisional: bool,
+    /// Whether the robot has no reason, and was suspended for some of the time.
+    pub is_suspended: bool,
 }

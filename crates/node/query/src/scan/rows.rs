@@ -37,9 +37,10 @@ impl ScopedEngine {
         }
         let (sites, target) =
             (session.create_site_filters(search).await?, ScanTarget::Rows { columns, sender, engine: self });
-        let ScanOutcome { reasons, mut robot_scans, .. } =
+        let ScanOutcome { reasons, suspended_robots, mut robot_scans, .. } =
             session.scan_sites(&sites, target, None, &search.progress).await?;
         reasons.into_iter().for_each(|(robot, reason)| robot_scans.entry(robot).or_default().reason = Some(reason));
+        suspended_robots.into_iter().for_each(|robot| robot_scans.entry(robot).or_default().is_suspended = true);
         Ok(robot_scans)
     }
 
