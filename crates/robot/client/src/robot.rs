@@ -389,7 +389,10 @@ impl Robot {
     pub async fn finish_shutdown(&self, deadline: Instant) -> Result<bool, ClientError> {
         let shared = &self.shared;
         // The next run continues from the sources' present watermarks.
-        let has_sources = shared.recording.lock().chain.get_source_state() != SourceState::default();
+        let has_sources = {
+            let chain = &shared.recording.lock().chain;
+            chain.get_source_revision() > 0 || chain.get_source_state() != SourceState::default()
+        };
         shared.recording.lock().forced_source_write_count += u64::from(has_sources);
         shared.wake_writer.notify_one();
         let are_sources_stored = timeout(SOURCE_WRITE_TIMEOUT, shared.store_sources()).await.unwrap_or(false);

@@ -261,7 +261,9 @@ impl SourceTable {
         input_start_time: u64,
         now: u64,
     ) -> Self {
-        let is_outdated = restart != Restart::Clean && stored != StoredTable::default();
+        // A shutdown stores the table again only if it has a revision or is not empty.
+        let is_outdated =
+            (restart != Restart::Clean && stored != StoredTable::default()) || stored.locators != Locators::default();
         let mut table =
             Self { required_names, closed_inputs: stored.closed_inputs, is_list_changed: true, ..Self::default() };
         (table.revision, table.signed_watermark, table.locators) =

@@ -99,3 +99,17 @@ async fn location_outlasts_a_restart_of_the_agent_and_the_end_of_another_source(
     machine.run_for(SECOND, &mut [&mut locator]).await;
     assert_eq!(list_zones(&machine), ["aisle"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn locator_of_an_earlier_run_does_not_end_a_later_location() {
+    let (mut machine, safety, locator) = start_with_locator(Some("aisle")).await;
+    drop((safety, locator));
+    for event in [Event { zone: Some("dock"), ..create_event("locate") }, create_event("collision")] {
+        machine.run_for(2 * SECOND, &mut []).await;
+        machine.stop_agent().await;
+        machine.start_agent();
+        machine.get_robot().record(&event).unwrap();
+    }
+    machine.run_for(SECOND, &mut []).await;
+    assert_eq!(list_zones(&machine), ["dock"]);
+}
