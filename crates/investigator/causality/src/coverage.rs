@@ -62,7 +62,9 @@ impl Reason {
             Self::BacklogPending => "the robot has not uploaded these entries yet",
             Self::Gap => "the robot did not deliver these entries",
             Self::Fork => "the robot's key signed two conflicting histories",
-            Self::Overflow => "the robot dropped events, because its spool was full or it lost its input",
+            Self::Overflow => {
+                "the robot lost events or recorded them late, as with a full spool, a failed source or a restart of its agent"
+            }
             Self::UncleanRestart => "the robot restarted without a shutdown, so events may be lost",
             Self::ReplicasUnavailable => "too few replicas answered",
             Self::RecorderLoss => "the recorder lost these entries",

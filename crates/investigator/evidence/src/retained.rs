@@ -188,7 +188,7 @@ fn find_unconfirmed_entries<'a>(
     let (end, cause) = [
         loss.map(|entry| match entry.kind {
             EntryKind::Recovery => (entry.sequence, "the robot restarted without a shutdown after the listed entry"),
-            _ => (entry.sequence, "the robot dropped events after the listed entry"),
+            _ => (entry.sequence, "the robot declared lost or late events after the listed entry"),
         }),
         holes
             .clone()

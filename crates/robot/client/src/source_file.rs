@@ -3,7 +3,7 @@
 //! The file is written when that set changes and at a shutdown, and never for a watermark. The spool has a copy,
 //! because nothing else would show that a missing file has listed a relay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_format::Name;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,9 @@ pub(crate) struct SourceState {
     pub table: StoredTable,
     /// The event types whose last schema entry is not empty.
     pub schema_types: BTreeMap<Name, StoredSchema>,
+    /// The type and the source of each retained value that is known to be in force. It is valid only after a shutdown.
+    #[serde(default)]
+    pub retained_keys: BTreeSet<(Name, Name)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

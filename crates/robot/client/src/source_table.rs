@@ -663,6 +663,10 @@ impl SourceTable {
         self.sources.get(&id).map(Source::get_name)
     }
 
+    pub fn has_session(&self, id: SourceId) -> bool {
+        self.sources.get(&id).is_some_and(|source| source.registration.session.is_some())
+    }
+
     /// Returns the time before which the source has guaranteed to have no further event.
     pub fn get_guaranteed_time(&self, id: SourceId) -> Option<u64> {
         self.sources.get(&id).map(Source::get_guaranteed_time)

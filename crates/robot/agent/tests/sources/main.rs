@@ -671,3 +671,36 @@ async fn source_list_fits_a_payload_and_says_what_it_omits() {
         assert!(entry.payload.len() < 2 << 20 && String::from_utf8(entry.payload).unwrap().contains(last_text));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn confirms_a_retained_value_after_a_restart_only_if_no_event_was_lost() {
+    for fault in ["none", "loss before the stop", "loss during the stop", "power cut"] {
+        let (mut machine, mut client) = start_with_producer().await;
+        send_event(&mut client, &Event { retained: true, source: Some("planner"), ..create_event("version") }).unwrap();
+        machine.run_for(SECOND, &mut [&mut client]).await;
+        if fault == "loss before the stop" {
+            machine.get_robot().report_dropped_events(1, Duration::ZERO);
+        }
+        if fault == "power cut" {
+            machine.cut_power()
+        } else {
+            machine.stop_agent().await
+        }
+        send_event(&mut client, &create_event("plan")).unwrap();
+        if fault == "loss during the stop" {
+            client.report_loss(1, None, Duration::ZERO);
+        }
+        machine.run_for(2 * SECOND, &mut [&mut client]).await;
+        machine.start_agent();
+        machine.run_for(5 * SECOND, &mut [&mut client]).await;
+        let entries = machine.list_sealed_entries();
+        let later_entries = entries.iter().rev().take_while(|entry| entry.event_type != "cbb.overflow");
+        let confirmations =
+            later_entries.filter(|entry| entry.event_type == "cbb.confirm:version" && entry.source == "planner");
+        assert_eq!(
+            (confirmations.count(), count_entries(&machine, "plan")),
+            (usize::from(fault == "none"), 1),
+            "{fault}"
+        );
+    }
+}

@@ -106,7 +106,11 @@ impl ChainWriter {
         {
             self.schemas.set_confirmed(event_type, true);
         }
+        if event.retained && self.sources.has_session(source_id) {
+            self.confirmations.add_event(event);
+        }
         if self.location.check_outdated_value(event, update) {
+            self.confirmations.keys.clear();
             // No pose or retained value is trusted across an overflow entry.
             let loss = self.create_loss(Some(source_id), 0, entry_time.cast_signed(), entry_time);
             self.append_declaration(&loss, false);
@@ -150,6 +154,7 @@ impl ChainWriter {
         if loss.source.is_empty() || (names_sender && loss.contradicted_watermark.is_none()) {
             loss.source = format_loss_name(event_source.unwrap_or("embedded")).into();
         }
+        self.confirmations.add_late_event(self.clock.get_monotonic_time());
         let mut is_declared = self.losses.is_declared(earliest, entry_time);
         // A declaration can end its segment, and the next segment then needs its own.
         while !is_declared || (is_late && !self.losses.can_date_late_event(earliest)) {

@@ -1,6 +1,7 @@
 //! Appends entries to a chain and decides where it is sealed. No I/O, signing or compression.
 
 mod anchors;
+mod confirmations;
 mod deferral;
 mod events;
 mod input_clock;
@@ -24,6 +25,7 @@ use cbb_format::{
 use cbb_platform::{Clock, Platform};
 
 use self::anchors::AnchorQueue;
+use self::confirmations::Confirmations;
 use self::input_clock::InputClock;
 use self::location::Location;
 use self::losses::LossLog;
@@ -81,6 +83,7 @@ pub(crate) struct ChainWriter {
     sources: SourceTable,
     watermark_schedule: WatermarkSchedule,
     losses: LossLog,
+    confirmations: Confirmations,
     location: Location,
     schemas: SchemaTable,
 }
@@ -108,6 +111,7 @@ impl ChainWriter {
             sources: SourceTable::default(),
             watermark_schedule: WatermarkSchedule::default(),
             losses: LossLog::default(),
+            confirmations: Confirmations::default(),
             location: Location::default(),
             schemas: SchemaTable::default(),
         }
@@ -322,6 +326,7 @@ impl ChainWriter {
         self.append_recovery(None);
         self.append_changed_source_list();
         for loss in self.losses.take_pending_losses() {
+            self.confirmations.keys.clear();
             self.append_declaration(&loss, false);
         }
         let head_time = if self.boot.is_shut_down { u64::MAX } else { self.head.monotonic_time };

@@ -38,7 +38,10 @@ impl ChainWriter {
         if !self.boot.follows_shutdown {
             // The earlier location excludes the robot from no area.
             state.table.locators = Default::default();
+            state.retained_keys.clear();
         }
+        self.confirmations.has_stored_keys = !state.retained_keys.is_empty();
+        self.confirmations.keys = state.retained_keys;
         let (input_start_time, previous_watermark) = (self.input.get_start_time(), self.input.get_previous_watermark());
         let (start_time, watermark) = (self.head.monotonic_time, previous_watermark.unwrap_or(0));
         self.sources =
@@ -246,6 +249,14 @@ impl ChainWriter {
         self.entry_time = Some(entry_time);
         self.append_deferred_entries();
         self.end_outlived_location(None);
+        for (event_type, source) in self.confirmations.take_due_confirmations(self.clock.get_monotonic_time()) {
+            self.append_event(&Event {
+                event_type: &event_type,
+                source: Some(&source),
+                retained: true,
+                ..Event::default()
+            });
+        }
         self.append_system_event(&SystemEvent::Watermark(entry));
         self.entry_time = None;
         self.sources.set_signed_watermark(watermark);
@@ -272,12 +283,14 @@ impl ChainWriter {
 
     /// Returns a number that grows with each change which the next run must know.
     pub fn get_source_revision(&self) -> u64 {
-        self.sources.get_revision() + self.schemas.get_revision()
+        self.sources.get_revision() + self.schemas.get_revision() + u64::from(self.confirmations.has_stored_keys)
     }
 
     /// Returns what the next run must know.
     pub fn get_source_state(&self) -> SourceState {
-        SourceState { table: self.sources.to_stored(), schema_types: self.schemas.to_stored() }
+        let retained_keys =
+            if self.losses.has_pending_loss() { Default::default() } else { self.confirmations.keys.clone() };
+        SourceState { table: self.sources.to_stored(), schema_types: self.schemas.to_stored(), retained_keys }
     }
 
     pub fn list_lost_sources(&self) -> Vec<String> {
