@@ -915,6 +915,7 @@ class Robot:
     is_selected: bool = False
     is_unlocated: bool = False
     has_closed_input: bool = False
+    has_delivering_relay: bool = False
     is_final: bool = False
     is_accountable: bool = False
     missing_spans: list[MissingSpan] = field(default_factory=list)
@@ -1850,14 +1851,15 @@ class SettledTimes:
         earlier = [w for w in earlier if w[:2] <= (loss.boot, limit) and w.monotonic_time <= limit]
         return earlier[-1].time if earlier else MIN
 
-    def list_promises(self, window: Interval) -> list[bool]:
+    def list_promises(self, window: Interval, includes_first_run: bool) -> list[bool]:
         """Return whether each boot up to the entry that closes `window` promises watermarks."""
         boots: set[int] = set()
         for entry, time in self.times.items():
             boots = {entry.boot} if entry.time.is_before(window) else boots | {entry.boot}
             if time > window.latest:
                 break
-        return [boot in self.promising_boots for boot in boots if boot > 0]
+        first_boot = 0 if includes_first_run and 0 in self.promising_boots else 1
+        return [boot in self.promising_boots for boot in boots if boot >= first_boot]
 
 
 def find_loss_start(
@@ -1902,24 +1904,34 @@ def find_expired_holes(robot: Robot, chain: bytes) -> Iterator[tuple[Entry | Non
         yield entries[0], None
 
 
-def has_closed_input(entries: list[Entry], window: Interval) -> bool:
-    """Return whether the trunk `entries` last describes any source of `window` as closed."""
+def list_window_sources(entries: list[Entry], window: Interval) -> list[dict[str, Any]]:
+    """Return the sources of `window`, each as the trunk `entries` last describes it."""
     first_boot = next((e.boot for e in reversed(entries) if e.time.is_before(window)), 0)
-    guarantees: dict[str, str] = {}
+    descriptions: dict[str, dict[str, Any]] = {}
     for entry in entries:
         is_in_force = entry.boot >= first_boot and not window.is_before(entry.time)
         if entry.type == "cbb.sources" and entry.payload is not None and is_in_force:
             if entry.time.is_before(window):
-                guarantees.clear()
+                descriptions.clear()
             with suppress(ValidationError):
                 sources = SourceList.model_validate_json(entry.payload).sources
-                guarantees |= {source.name: source.guarantee for source in sources}
-    return "closed" in guarantees.values()
+                descriptions |= {source.name: source.model_dump() for source in sources}
+    return list(descriptions.values())
+
+
+def apply_guarantees(robot: Robot, header: Header, sources: list[dict[str, Any]]) -> None:
+    """Make `robot` not final if one of `sources` can declare a loss behind a watermark."""
+    robot.has_closed_input = any(source.get("guarantee") == "closed" for source in sources)
+    robot.has_delivering_relay = header.version >= 5 and any(
+        source.get("guarantee") not in ("complete", "closed") and source.get("timeout_ms", 0) > 0
+        for source in sources
+    )
+    robot.is_final &= not (robot.has_closed_input or robot.has_delivering_relay)
 
 
 def assess_finality(robot: Robot, header: Header, delay_margin_ns: int) -> None:
     """Note whether each boot that covers `robot` promises watermarks, and any input is closed."""
-    window, promises = header.selection.window, []
+    window, promises, sources = header.selection.window, [], []
     for index, chain in enumerate(robot.ordered_chains):
         later_chains = robot.ordered_chains[index + 1 :]
         is_replaced = any(
@@ -1932,9 +1944,10 @@ def assess_finality(robot: Robot, header: Header, delay_margin_ns: int) -> None:
         for trunk in get_sealed_branches(robot, chain.id)[:1]:
             if not (is_replaced and trunk.entries[-1].time.is_before(window)):
                 settled = SettledTimes(trunk.entries, header.version, delay_margin_ns)
-                promises += settled.list_promises(window)
-                robot.has_closed_input |= has_closed_input(trunk.entries, window)
-    robot.is_final = bool(promises) and all(promises) and not robot.has_closed_input
+                promises += settled.list_promises(window, header.version >= 5)
+                sources += list_window_sources(trunk.entries, window)
+    robot.is_final = bool(promises) and all(promises)
+    apply_guarantees(robot, header, sources)
 
 
 def find_chain_spans(
@@ -2353,7 +2366,9 @@ def find_unconfirmed_zones(robot: Robot) -> set[bytes]:
     return hashes
 
 
-def locate_entries(robot: Robot, header: Header, region: Region, version: int) -> int:
+def locate_entries(
+    robot: Robot, header: Header, region: Region, version: int, needs_later_pose: bool
+) -> int:
     record, selection, window = robot.record, header.selection, header.selection.window
     start = get_service_windows(robot, header)[0].earliest
     fixed = find_fixed_location(record, start, selection.end)
@@ -2420,6 +2435,9 @@ def locate_entries(robot: Robot, header: Header, region: Region, version: int) -
         tracks = [*vehicles.values()]
         if is_strict and all(p.latest < MAX for p in placements):
             for track in tracks:
+                track.add_unsearched_entries()
+        if needs_later_pose:
+            for track in (own, *tracks):
                 track.add_unsearched_entries()
         tracks += [own] if not vehicles or own.has_location or default != UNKNOWN else []
         unloaded = [UNKNOWN] if vehicles and can_lack_vehicles else []
@@ -2500,6 +2518,8 @@ def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int
     # A delayed event can still place a robot in the area.
     delay_margin_ns = MAX_DELAY_NS if header.version >= 4 and presence == OUTSIDE else 0
     assess_finality(robot, header, delay_margin_ns)
+    if header.version >= 5 and presence == OUTSIDE:
+        robot.is_final &= locate_robot(robot, header, header.version, True) == OUTSIDE
     for chain_index in range(max(len(robot.ordered_chains), 1)):
         spans += find_chain_spans(robot, chain_index, header, delay_margin_ns)
     if has_wall_clock_bracket(robot, selection.window):
@@ -2507,8 +2527,10 @@ def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int
     return spans, presence
 
 
-def locate_robot(robot: Robot, header: Header, version: int) -> int:
-    return locate_in_area(header, lambda region: locate_entries(robot, header, region, version))
+def locate_robot(robot: Robot, header: Header, version: int, needs_later_pose: bool = False) -> int:
+    return locate_in_area(
+        header, lambda region: locate_entries(robot, header, region, version, needs_later_pose)
+    )
 
 
 def check_prefix(prefix: str, seals: list[Seal], subject: str) -> None:
@@ -2604,8 +2626,8 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         end = saturate_time(window.latest + MAX_DELAY_NS * (header.version >= 4))
         require(end < get_time(last, last.monotonic_time).earliest, f"{subject} end early")
         if presence := robot.state.presence:
-            robot.has_closed_input = any(s.get("guarantee") == "closed" for s in presence.sources)
-            robot.is_final = presence.is_final and not robot.has_closed_input
+            robot.is_final = presence.is_final
+            apply_guarantees(robot, header, presence.sources)
         require(locate(locating_seals) == OUTSIDE, f"{subject} are not outside the selected area")
         return [], OUTSIDE
 
@@ -3891,11 +3913,19 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
         text = "Robots elsewhere of which the recorder states that they signed a watermark after "
         yield from state_count("attested", "final_stored", counts[True, True], text + "the window")
         text = "Covered robots that signed no watermark, and can still declare a loss in the window"
-        open_count = sum(not (robot.is_final or robot.has_closed_input) for robot in covered)
+        open_robots = [r for r in covered if not (r.is_final or r.has_closed_input)]
+        relay_count = sum(robot.has_delivering_relay for robot in open_robots)
+        open_count = len(open_robots) - relay_count
+        has_absent_robot = any(not (r.has_delivering_relay or r.is_selected) for r in open_robots)
+        if report.header.version >= 5 and has_absent_robot:
+            text = "Covered robots that signed no watermark, or are elsewhere and signed no later "
+            text += "pose, so that the answer can still change"
         yield from state_count("missing", "not_final", open_count, text)
         text = "Covered robots with a closed input, whose return would declare a loss in the window"
         closed_count = sum(robot.has_closed_input for robot in covered)
         yield from state_count("missing", "closed_input", closed_count, text)
+        text = "Covered robots with a relay whose next message can still reveal a loss in the "
+        yield from state_count("missing", "delivering_relay", relay_count, text + "window")
     if elsewhere_count and not report.is_map_witnessed:
         text = "No witness vouches for the site's map, by which robots are placed outside the "
         yield Statement("unwitnessed", "map", text + "selected area.")

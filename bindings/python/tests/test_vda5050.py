@@ -120,12 +120,12 @@ def wait_for_answer(
 
 
 def wait_until_covered(fleet: Fleet, send_states: Callable[[], object] = lambda: None) -> datetime:
-    """Return an instant after this call whose coverage is final."""
+    """Return a covered instant after this call. A later message can still reveal a loss."""
 
     def probe_instant() -> datetime | None:
         instant = datetime.now(UTC)
         result = wait_for_answer(fleet, instant, send_states)
-        assert result.summary["coverage_final"] == dict.fromkeys(result.covered, True)
+        assert result.summary["coverage_final"] == dict.fromkeys(result.covered, False)
         return instant if result.covered else None
 
     return wait_until("the bridge is covered", probe_instant)

@@ -76,7 +76,8 @@ impl<'a> StatedChain<'a> {
 
     /// Returns whether every boot from `first_boot` to the end of the closing promises watermarks.
     pub fn is_final(&self, first_boot: u32) -> bool {
-        let mut boots = first_boot.max(1)..=self.summaries[self.end - 1].last.boot;
+        let last_boot = self.summaries[self.end - 1].last.boot;
+        let mut boots = first_boot.max(last_boot.min(1))..=last_boot;
         !boots.is_empty() && boots.all(|boot| self.promises_watermarks(boot))
     }
 

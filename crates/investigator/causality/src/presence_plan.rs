@@ -77,12 +77,24 @@ impl PresencePlanner<'_> {
                 && (is_missed || self.are_outer_lines_outside(region, &record, &mut read_seal)?)
             {
                 let first_boot = record.seals[0].body.boot;
-                record.is_final = record.holes.is_empty() && chain.is_final(first_boot);
+                record.is_final = record.holes.is_empty()
+                    && chain.is_final(first_boot)
+                    && !(region.has_shape() && self.awaits_pose());
                 record.sources = chain.list_sources(first_boot);
                 return Ok(Some(record));
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether the robot has a pose, and the summaries show none after the window. The line to its next pose
+    /// can then still meet a region.
+    fn awaits_pose(&self) -> bool {
+        let has_pose = |summaries: &[&Summary]| summaries.iter().any(|summary| summary.bounds.is_some());
+        let later = &self.summaries[self.narrowed.overlapping.end.min(self.summaries.len())..];
+        (self.neighbours.previous.is_some() || has_pose(self.get_run()))
+            && self.neighbours.next.is_none()
+            && !has_pose(later)
     }
 
     fn get_run(&self) -> &[&Summary] {

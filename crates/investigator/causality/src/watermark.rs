@@ -92,12 +92,15 @@ impl<'a> SettledTimes<'a> {
     }
 
     /// Returns, for each boot from the last entry before `window` to the entry that closes `window`, whether that
-    /// boot promises watermarks. Boot 0 only creates the chain, and does not count.
-    pub fn list_promises(&self, window: Window) -> impl Iterator<Item = bool> {
+    /// boot promises watermarks. Boot 0 of an enrolment only creates the chain, and does not count. That of a run
+    /// which starts a chain counts with `includes_first_run`.
+    pub fn list_promises(&self, window: Window, includes_first_run: bool) -> impl Iterator<Item = bool> {
         let start = self.times.partition_point(|time| time.interval.is_before(window)).saturating_sub(1);
         let end = self.find_closing_index(window).map_or(self.entries.len(), |index| index + 1);
         let boots = self.entries[start..end].chunk_by(|left, right| left.boot == right.boot).map(|group| group[0].boot);
-        boots.filter(|&boot| boot > 0).map(|boot| self.promising_boots.contains(&boot))
+        boots
+            .filter(move |&boot| boot > 0 || (includes_first_run && self.promising_boots.contains(&0)))
+            .map(|boot| self.promising_boots.contains(&boot))
     }
 
     /// Returns the time of the last watermark that is not contradicted by the loss which the entry at `index` declares

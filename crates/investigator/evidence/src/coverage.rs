@@ -54,6 +54,7 @@ pub(crate) fn assess_coverage(
         assessor.join_spans();
     }
     assessor.coverage.is_final &= assessor.coverage.missing.is_empty() && !assessor.coverage.has_closed_input();
+    assessor.coverage.is_final &= header.version < BundleVersion::V5 || !assessor.coverage.has_delivering_relay();
     Ok(Some(assessor.coverage))
 }
 
@@ -144,7 +145,7 @@ impl Assessor<'_> {
 
     fn assess_segments(&mut self) {
         let robot = self.robot;
-        self.locate_by_entries();
+        let is_location_final = self.locate_by_entries();
         let mut promises = Vec::new();
         // A robot without a registered chain is missing like a chain without entries.
         for chain_index in 0..robot.ordered_chains.len().max(1) {
@@ -167,7 +168,11 @@ impl Assessor<'_> {
                 let declarations = Vec::from_iter(spans.iter().filter_map(|span| span.declaring_index));
                 self.coverage.violations.extend(list_watermark_violations(robot, trunk, &declarations));
                 if !has_successor_before(robot, trunk, self.window) || !trunk.has_ended_before(self.window) {
-                    promises.extend(trunk.get_settled_times(status.delay_margin_ns).list_promises(self.window));
+                    promises.extend(
+                        trunk
+                            .get_settled_times(status.delay_margin_ns)
+                            .list_promises(self.window, self.header.version >= BundleVersion::V5),
+                    );
                     self.coverage.sources.extend(list_trunk_sources(robot, trunk, self.window));
                 }
             }
@@ -193,13 +198,15 @@ impl Assessor<'_> {
             }
             self.coverage.basis = self.coverage.basis.max(get_bracket_basis(entries, times, self.window));
         }
-        self.coverage.is_final = !promises.is_empty() && promises.iter().all(|&has_watermarks| has_watermarks);
+        self.coverage.is_final =
+            is_location_final && !promises.is_empty() && promises.iter().all(|&has_watermarks| has_watermarks);
         if robot.has_wall_clock_bracket(self.window) {
             self.add_missing_span(MissingSpan::new(Reason::TimeUnknown, self.window), "");
         }
     }
 
-    fn locate_by_entries(&mut self) {
+    /// Returns `false` if the robot is not selected, and its next pose can still select it.
+    fn locate_by_entries(&mut self) -> bool {
         let robot = self.robot;
         let (header, locator) = (self.header, Locator::new(robot, self.header, self.site_windows[0].from));
         self.coverage.location =
@@ -211,6 +218,7 @@ impl Assessor<'_> {
         if self.coverage.location.is_selected {
             self.coverage.location.last_poses = locator.list_last_poses();
         }
+        self.coverage.location.is_selected || header.version < BundleVersion::V5 || locator.is_finally_outside()
     }
 
     /// Returns whether every entry of the hole in `trunk` at `span` was uploaded after a revocation.

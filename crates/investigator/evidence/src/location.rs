@@ -57,6 +57,16 @@ impl<'a> Locator<'a> {
 
     /// Returns where the rules of `version` place the robot.
     pub fn locate(&self, version: BundleVersion) -> Presence {
+        self.locate_entries(version, false)
+    }
+
+    /// Returns whether the robot stays outside the area whichever pose it records next.
+    pub fn is_finally_outside(&self) -> bool {
+        matches!(self.locate_entries(self.header.version, true), Presence::Outside(_))
+    }
+
+    /// With `needs_later_pose`, the location after the last pose is unknown unless a pose follows the window.
+    fn locate_entries(&self, version: BundleVersion, needs_later_pose: bool) -> Presence {
         if self.robot.get_streamed().is_some_and(|streamed| streamed.is_inside) {
             return Presence::Inside;
         }
@@ -80,7 +90,7 @@ impl<'a> Locator<'a> {
             });
             let branches = robot.branches.iter().filter(is_current);
             let presences = branches.filter_map(|branch| {
-                let locate = |default| self.locate_branch(branch, region, default, version, is_added);
+                let locate = |default| self.locate_branch(branch, region, default, version, is_added, needs_later_pose);
                 match is_strict && self.starts_after_window(branch) {
                     // A later chain adds only the line to its first pose.
                     true => Some(locate(Presence::Unknown)).filter(|presence| *presence == Presence::Inside),
@@ -193,6 +203,7 @@ impl<'a> Locator<'a> {
         default: Presence,
         version: BundleVersion,
         is_region_added: bool,
+        needs_later_pose: bool,
     ) -> Presence {
         let window = self.header.selection.window();
         let deadline = self.start.saturating_add(FIRST_LOCATION_LEAD_NS);
@@ -291,7 +302,7 @@ impl<'a> Locator<'a> {
                 }
             }
         }
-        if is_region_added {
+        if is_region_added || needs_later_pose {
             vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
         }
         // The recorder reads nothing after a departure, so no entry shows whether the chain goes on until then.

@@ -53,10 +53,20 @@ impl Location {
     }
 }
 
+/// Whether a later message of `source` can reveal a loss without contradicting a watermark. A description without a
+/// timeout stands for a source that is not connected.
+pub(crate) fn is_delivering_relay(source: &SourceDescription) -> bool {
+    source.guarantee == cbb_format::SourceGuarantee::Delivered && source.timeout_ms > 0
+}
+
 impl Coverage {
     /// Whether a source of the window can still declare a loss without contradicting a watermark.
     pub(crate) fn has_closed_input(&self) -> bool {
         self.sources.iter().any(|source| source.guarantee == cbb_format::SourceGuarantee::Closed)
+    }
+
+    pub(crate) fn has_delivering_relay(&self) -> bool {
+        self.sources.iter().any(is_delivering_relay)
     }
 
     /// Returns how long after the window a boot without watermarks must go on. An event that was recorded up to the

@@ -3,6 +3,7 @@
 use cbb_format::{SourceDescription, SourceGuarantee, SourceTimeBasis};
 use cbb_warning::{Warning, WarningKind, format_count, format_names};
 
+use crate::verdicts::is_delivering_relay;
 use crate::{AnswerSummary, EvidenceHeader, RegistryGap, format_time};
 
 /// A list of warnings must fit in a response header.
@@ -99,6 +100,10 @@ fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning
     let mut open_robots =
         Vec::from_iter(summary.coverage_final.iter().filter(|finality| !finality.1).map(|finality| finality.0));
     open_robots.retain(|robot| closed_inputs.iter().all(|(other_robot, _)| other_robot != robot));
+    // The note on delivered messages explains these robots.
+    open_robots
+        .retain(|robot| !summary.sources.get(*robot).is_some_and(|sources| sources.iter().any(is_delivering_relay)));
+    let absent_robots = Vec::from_iter(open_robots.extract_if(.., |robot| summary.elsewhere.contains(robot)));
     let delivering = list_sources(|source| source.guarantee == SourceGuarantee::Delivered);
     let receiving = list_sources(|source| source.time_basis == SourceTimeBasis::Receipt);
     let transits_ms = receiving.iter().map(|(_, source)| source.max_transit_ms).collect::<Option<Vec<_>>>();
@@ -116,6 +121,11 @@ fn list_source_warnings(summary: &AnswerSummary) -> impl Iterator<Item = Warning
             WarningKind::CoverageNotFinal,
             "The coverage is not final, because these inputs were closed, and the return of one declares a loss since then",
             &list_names(&closed_inputs),
+        ),
+        Warning::from_names(
+            WarningKind::CoverageNotFinal,
+            "These robots can still turn out to be in the area, because they signed no pose or no watermark after the window",
+            &absent_robots,
         ),
         Warning::from_names(
             WarningKind::CoverageOfDeliveredMessages,

@@ -504,8 +504,11 @@ async fn names_the_span_until_an_input_of_an_earlier_run_is_open_again() {
     // A removed input declares nothing when it returns.
     open_input(&cluster).execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
     stop_socket_agent(agent).await;
-    for time in [open_time, removed_time] {
-        assert_eq!(wait_for_settled_answer(&cluster, time).await["coverage_final"], json!({"cart": true}));
+    // An open input has the guarantee `delivered`, which has its own note.
+    for (time, is_final) in [(open_time, false), (removed_time, true)] {
+        let answer = wait_for_settled_answer(&cluster, time).await;
+        assert_eq!(answer["coverage_final"], json!({"cart": is_final}));
+        assert!(!list_field(&answer["warnings"], "kind").contains(&"coverage_not_final"), "{answer}");
     }
     for time in closed_times {
         assert_eq!(list_reasons_at(&cluster, time, "").await, ["overflow".into()].into());

@@ -202,3 +202,19 @@ async fn stamp_is_not_widened_by_the_time_until_the_agent_executes_it() {
     assert!(response["watermark_ns"].as_u64().unwrap() + tolerance_ns >= time, "time={time}: {response}");
     agent.finish().await;
 }
+
+#[tokio::test]
+async fn first_run_of_a_new_chain_is_final() {
+    let cluster = start_cluster_with_cart().await;
+    run_agent(&cluster, "cart", "", "").await.assert_success();
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "start"})).await;
+    let answer = wait_until("an instant is covered", async || {
+        let time = Timestamp::now();
+        list_reasons_at(&cluster, time, "").await.is_empty().then_some(())?;
+        Some(run_query(&cluster, &format!("--site plant --from {time} --to {time}")).await)
+    });
+    assert_eq!(answer.await["coverage_final"], json!({"cart": true}));
+    agent.finish().await;
+}

@@ -336,13 +336,17 @@ impl Report {
     fn describe_finality(&mut self, bundle: &VerifiedBundle) {
         let covered = bundle.answer.get_robots().iter().filter(|robot| robot.is_covered());
         let (mut signed_count, mut attested_count, mut open_count, mut closed_input_count) = (0, 0, 0, 0);
+        let (mut relay_count, mut absent_count) = (0, 0);
         for robot in covered {
+            let current = robot.coverage.as_ref().filter(|_| bundle.answer.get_header().version >= BundleVersion::V5);
             match (robot.coverage.as_ref().is_some_and(|coverage| coverage.is_final), &robot.presence) {
                 (true, None) => signed_count += 1,
                 (true, Some(_)) => attested_count += 1,
                 (false, _) if robot.coverage.as_ref().is_some_and(|coverage| coverage.has_closed_input()) => {
                     closed_input_count += 1
                 }
+                (false, _) if current.is_some_and(|coverage| coverage.has_delivering_relay()) => relay_count += 1,
+                (false, _) if current.is_some_and(|coverage| !coverage.location.is_selected) => absent_count += 1,
                 (false, _) => open_count += 1,
             }
         }
@@ -351,10 +355,17 @@ impl Report {
         add_count(&mut self.proven, "final", text, signed_count);
         let text = "Robots elsewhere of which the recorder states that they signed a watermark after the window";
         add_count(&mut self.attested, "final_stored", text, attested_count);
-        let text = "Covered robots that signed no watermark, and can still declare a loss in the window";
-        add_count(&mut self.missing, "not_final", text, open_count);
+        let text = match absent_count {
+            0 => "Covered robots that signed no watermark, and can still declare a loss in the window",
+            _ => {
+                "Covered robots that signed no watermark, or are elsewhere and signed no later pose, so that the answer can still change"
+            }
+        };
+        add_count(&mut self.missing, "not_final", text, open_count + absent_count);
         let text = "Covered robots with a closed input, whose return would declare a loss in the window";
         add_count(&mut self.missing, "closed_input", text, closed_input_count);
+        let text = "Covered robots with a relay whose next message can still reveal a loss in the window";
+        add_count(&mut self.missing, "delivering_relay", text, relay_count);
     }
 
     fn describe_roster(&mut self, roster: Option<&RosterStatus>, window_end: i64) {

@@ -84,6 +84,52 @@ fn coverage_is_not_final_while_an_input_is_closed() {
     }
 }
 
+pub fn select_near() -> Selection {
+    Selection { near: Some(cbb_evidence::Circle { x: 2.0, y: 0.0, radius: 2.0 }), ..select(10_000, 14_000) }
+}
+
+/// Returns a steady robot with a relay of `guarantee`.
+pub fn record_relay(name: &str, guarantee: SourceGuarantee) -> Robot {
+    let mut robot = record_steady_robot(name, 8000);
+    robot.record_source_list(
+        8100,
+        vec![SourceDescription { name: "can".into(), timeout_ms: 2000, guarantee, ..Default::default() }],
+    );
+    record_steadily(&mut robot, 8500, 20_000);
+    robot
+}
+
+/// Returns a steady robot outside the dock, with a pose at each of `times_ms`.
+pub fn record_poses(name: &str, times_ms: &[i64]) -> Robot {
+    let mut robot = record_steady_robot(name, 8000);
+    for time_ms in (8500..=20_000).step_by(500) {
+        if times_ms.contains(&time_ms) {
+            let pose = Some((500_000, 500_000));
+            robot.record(at(time_ms - 100), Input { pose, ..Input::in_zone("locate", "office") });
+        }
+        record_steadily(&mut robot, time_ms, time_ms);
+    }
+    robot
+}
+
+#[test]
+fn coverage_is_not_final_while_a_later_message_or_pose_can_change_it() {
+    let near = select_near();
+    for (robot, is_final) in [
+        (record_relay("cart", SourceGuarantee::Complete), true),
+        (record_relay("cart", SourceGuarantee::Delivered), false),
+        (record_poses("cart", &[9000, 19_000]), true),
+        (record_poses("cart", &[9000]), false),
+        (record_poses("cart", &[9000, 12_000]), false),
+    ] {
+        let robots = [robot];
+        let bundle_answer = verify(&export(&robots, near.clone()), 0).unwrap().answer;
+        for answer in [evaluate_all(&robots, near.clone()), query(&robots, near.clone()), bundle_answer] {
+            assert_eq!(answer.get_summary().coverage_final["cart"], is_final);
+        }
+    }
+}
+
 fn record_steadily(robot: &mut Robot, start_ms: i64, end_ms: i64) {
     for time_ms in (start_ms..=end_ms).step_by(500) {
         robot.record(at(time_ms), Input::in_zone("tick", "office"));

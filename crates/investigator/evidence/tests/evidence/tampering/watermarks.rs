@@ -11,7 +11,8 @@ use crate::recorder::{export, select};
 use crate::robot::{Input, Robot};
 use crate::watermarks::{
     record_agent_restart, record_closed_input, record_events_before_enrolment, record_late_frame, record_limits,
-    record_relay_lost_across_reboot, record_steady_robot, record_unanchored_losses, select_dock,
+    record_poses, record_relay, record_relay_lost_across_reboot, record_steady_robot, record_unanchored_losses,
+    select_dock, select_near,
 };
 
 /// Returns one robot for each way in which a watermark decides the window from second 10 to 14.
@@ -76,6 +77,18 @@ impl Suite {
         );
         let description = "Those robots in an area selection";
         self.accept("closed-inputs-elsewhere", description, 0, export(&robots, select_dock(10_000, 14_000)));
+        let robots = [
+            record_relay("complete", cbb_format::SourceGuarantee::Complete),
+            record_relay("delivered", cbb_format::SourceGuarantee::Delivered),
+            record_poses("moving", &[9000, 19_000]),
+            record_poses("parked", &[9000]),
+        ];
+        self.accept(
+            "finality",
+            "Relays of both guarantees, and robots with and without a later pose",
+            0,
+            export(&robots, select_near()),
+        );
         let file = export(&[record_late_frame("earlier-agent", "")], select(15_000, 17_000));
         self.accept("unbounded-late-event", "A late event whose declaration names no source", 0, file);
         let file = export(&record_events_before_enrolment(), select(-3000, -100));
