@@ -66,13 +66,16 @@ async fn outage_is_reported_and_stops_neither_restarts_nor_recording() {
     assert_eq!(list_reasons(&answer), ["cart replicas_unavailable"]);
     let start = Timestamp::now();
     record_with(&cluster, "cart", "", &[json!({"type": "new"})]).await;
-    let answer = run_query(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+    let new_selection = close_window(&cluster, start, &["cart"]).await;
+    let answer = run_query(&cluster, &new_selection).await;
     assert_eq!((list_types(&answer["events"]), &answer["incomplete"]), (vec!["new".to_owned()], &json!([])));
     let has_problem = |status: &NodeStatus| status.problems.iter().any(|problem| problem.contains("archiving"));
     wait_for_all_nodes(&cluster, "the outage is a problem", has_problem).await;
 
     proxy.set_fault(None);
     wait_for_all_nodes(&cluster, "the problem is gone", |status| !has_problem(status)).await;
+    // The old window's bundle passes it by the greatest delay, which on a fast machine reaches the runs of the outage.
+    wait_until_logged(&cluster, &new_selection).await;
     old.assert_unchanged(&cluster).await;
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
