@@ -88,6 +88,8 @@ The [docs](../docs/README.md) describe the current product, and the [known issue
 - [An archive below a missing mount](decisions/hidden-archive.md)
 - [What retention leaves behind](decisions/retention.md)
 - [One committed expiry set](decisions/expiry-set.md)
+- [What a hold keeps while its window is incomplete](decisions/hold-waits.md)
+- [Listings that do not pass over old delete markers](decisions/archive-generations.md)
 - [Erasure, and retention by site](decisions/erasure.md)
 
 ### Control plane and recovery
@@ -101,6 +103,7 @@ The [docs](../docs/README.md) describe the current product, and the [known issue
 - [An emptied first node elected itself](decisions/sole-voter-election.md)
 - [One lineage check in place of the rollback detectors](decisions/lineage.md)
 - [One import by chain for every disk outside the cluster](decisions/import.md)
+- [Revocations after a rollback](decisions/revocations-after-a-rollback.md)
 - [Service managers, networks and outside services](decisions/real-platforms.md)
 
 ### Queries and exports
