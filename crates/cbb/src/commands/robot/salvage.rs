@@ -185,6 +185,10 @@ pub async fn run(arguments: Arguments, context: &CommandContext) -> CommandResul
             uploader.unlinked_count
         );
     }
+    eprintln!(
+        "note: only the robot can sign for the time after its last entry, so that time stays not_sealed unless its agent \
+         runs again"
+    );
     if spool.is_end_lost() {
         eprintln!("error: the newest journal is missing or unreadable, so an unknown number of later entries is lost");
     }
