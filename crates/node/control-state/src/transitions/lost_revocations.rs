@@ -6,11 +6,17 @@ use crate::access::format_node_principal;
 use crate::{AccessCommand, Command, ControlState, HoldCommand, Node, NodeStatus, Revocation, Robot};
 
 impl ControlState {
-    /// Returns the commands that apply the revocations and holds of `lost` before its disks are imported.
+    /// Returns the commands that apply the revocations and holds of `lost` before its disks are imported. They include its
+    /// certificate authorities, without which a client that trusts only the latest one reaches no node.
     pub fn list_protection_commands(&self, lost: &Self) -> Vec<Command> {
-        let is_hold = |command: &Command| matches!(command, Command::Hold(HoldCommand::Create(_)));
-        let holds = self.list_import_commands(lost).into_iter().filter(is_hold);
-        self.list_lost_revocations(lost).into_iter().chain(holds).collect()
+        let is_urgent = |command: &Command| {
+            matches!(
+                command,
+                Command::Hold(HoldCommand::Create(_)) | Command::Access(AccessCommand::RecoverAuthority(_))
+            )
+        };
+        let other_commands = self.list_import_commands(lost).into_iter().filter(is_urgent);
+        self.list_lost_revocations(lost).into_iter().chain(other_commands).collect()
     }
 
     /// Returns the members whose current key `lost` has revoked. If that holds for all members, it returns none, because

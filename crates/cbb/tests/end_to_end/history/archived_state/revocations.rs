@@ -91,13 +91,13 @@ async fn import_revokes_the_tokens_that_a_revoked_administrator_has_created() {
 }
 
 #[tokio::test]
-async fn key_of_a_node_that_only_the_archive_has_removed_gets_no_backup() {
+async fn archived_removal_refuses_the_key_of_its_node_and_returns_its_certificate_authority() {
     let cluster = TestCluster::start_with(4, DIRECTORY_ARCHIVE).await;
     cluster.nodes.stop().await.unwrap();
     let directories = [0, 1, 2, 3].map(|index| cluster.nodes.get_node_data_directory(index));
     directories.iter().for_each(|directory| copy_files(directory, &directory.with_extension("old")));
     cluster.run("cluster start --data-dir cluster").await.assert_success();
-    for command_line in ["node drain node-4", "node remove node-4"] {
+    for command_line in ["node drain node-4", "node remove node-4", "discover --output later.toml"] {
         cluster.run(command_line).await.assert_success();
     }
     wait_for_archived_state(&cluster).await;
@@ -113,5 +113,9 @@ async fn key_of_a_node_that_only_the_archive_has_removed_gets_no_backup() {
     let client = cbb_api::Client::new(&cbb_api::ClientConfig { token, ..config }).unwrap().with_single_endpoint(0);
     let error = client.fetch_bytes(&cbb_api::Request::get("/v1/backup")).await.map(drop).unwrap_err();
     assert!(error.to_string().contains("node-4 has been removed"), "{error}");
+    // The file trusts only the authority of the removal and has no token, so a node that it trusts answers with this error.
+    let is_trusted =
+        async || cluster.run("status --config later.toml").await.stderr.contains("no credential").then_some(());
+    wait_until("the later client trusts the nodes", is_trusted).await;
     create_administrator(&cluster, "rescue", "--as-node cluster/node-1/node.toml").await.assert_success();
 }
