@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{Command, ControlState, GapCause, LineageCommand, Outcome, Position};
+use cbb_control_state::{Command, ControlState, GapCause, Outcome, Position};
 use cbb_format::{Finding, FindingKind, NodeId, RobotId};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Peer;
@@ -404,19 +404,21 @@ impl Control {
         self.components.position_reporter.queue_position(position, cause);
     }
 
-    /// Records that `witness` refuses the log, which opens a gap if the voters can have been rolled back.
-    pub async fn report_witness_refusal(&self, discriminator: u64, witness: String) -> Result<(), ControlError> {
-        // The archive's positions come first, because an import can close their gap.
-        if !self.get_state().has_judged_refusal(discriminator) {
-            self.confirm_lineage().await;
-            let (node, time) = (self.components.member.id, self.components.member.platform.clock.get_wall_time());
-            let command = match self.get_state().has_gap_since_cold_start() {
-                true => LineageCommand::DismissRefusal { discriminator },
-                false => LineageCommand::ReportRefusal { discriminator, witness, node, time },
-            };
-            self.propose(Command::Lineage(command)).await?;
+    /// Records that `witness`, which has cosigned a checkpoint of `size`, refuses the log. That opens a gap if the voters can
+    /// have been rolled back.
+    pub async fn report_witness_refusal(
+        &self,
+        discriminator: u64,
+        witness: String,
+        size: u64,
+    ) -> Result<(), ControlError> {
+        // The archive's positions come first, because they date the gap.
+        self.confirm_lineage().await;
+        let (node, time) = (self.components.member.id, self.components.member.platform.clock.get_wall_time());
+        match self.get_state().create_refusal_command(discriminator, witness, size, node, time) {
+            Some(command) => self.propose(command).await.map(drop),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// Returns once the node must restart, because it has applied changes that the voters have lost. The next start

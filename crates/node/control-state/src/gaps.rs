@@ -148,8 +148,9 @@ pub enum LineageCommand {
     AcceptGap { id: u32, acceptance: GapAcceptance },
     /// Closes the gaps whose positions the merged history has. Idempotent.
     MergeHistory(Box<MergedHistory>),
-    /// Records that a known gap explains the refusal with `discriminator`, which then opens no other.
-    DismissRefusal { discriminator: u64 },
+    /// Records that a known gap explains the refusal with `discriminator`, which then opens no other. `merged_witness` is
+    /// its witness if an imported history has that witness's checkpoint, which ends the loss that an open gap presumes for it.
+    DismissRefusal { discriminator: u64, merged_witness: Option<String> },
 }
 
 impl Gap {

@@ -330,8 +330,12 @@ impl Attester {
         };
         let discriminator = finding.discriminator;
         let result = log_service.control.report_finding(finding).await;
-        match result.and(log_service.control.report_witness_refusal(discriminator, witness.key.name().to_owned()).await)
-        {
+        match result.and(
+            log_service
+                .control
+                .report_witness_refusal(discriminator, witness.key.name().to_owned(), witness_size)
+                .await,
+        ) {
             Ok(()) => {
                 log_service.refusing_witnesses.lock().insert(witness.key.name().to_owned());
                 detail

@@ -41,7 +41,7 @@ pub struct LogChainLocation {
 /// The imported logs, and the chains that hold their records.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ImportedLogs {
-    by_fork_era: Arc<BTreeMap<u64, Arc<ImportedLog>>>,
+    pub(crate) by_fork_era: Arc<BTreeMap<u64, Arc<ImportedLog>>>,
     pub(crate) chains: Arc<BTreeMap<ChainId, LogChainLocation>>,
 }
 

@@ -78,9 +78,47 @@ impl ControlState {
         self.lineage.judged_refusals.contains(&discriminator)
     }
 
+    /// Returns the command that judges the refusal of `witness`, which has cosigned a checkpoint of `size`, unless that would
+    /// change nothing. A witness repeats its refusal, so an import can still resolve one that has opened a gap.
+    pub fn create_refusal_command(
+        &self,
+        discriminator: u64,
+        witness: String,
+        size: u64,
+        node: NodeId,
+        time: i64,
+    ) -> Option<Command> {
+        let is_merged = self.has_imported_checkpoint(size);
+        if self.has_judged_refusal(discriminator) && !(is_merged && self.find_presumed_gap(&witness).is_some()) {
+            return None;
+        }
+        Some(Command::Lineage(match is_merged || self.has_gap_since_cold_start() {
+            true => LineageCommand::DismissRefusal { discriminator, merged_witness: is_merged.then_some(witness) },
+            false => LineageCommand::ReportRefusal { discriminator, witness, node, time },
+        }))
+    }
+
+    /// Whether a merged history has a log of at least `size`, and the witnesses have cosigned that log after this one.
+    fn has_imported_checkpoint(&self, size: u64) -> bool {
+        let get_cosigned_time = |log: &Transparency| {
+            log.get_attestations(AttestationKind::Cosignatures).get_latest().map(|link| link.time_ns)
+        };
+        self.imports.logs.by_fork_era.iter().any(|(era, log)| {
+            self.lineage.merged_eras.contains_key(era)
+                && log.head.frontier.get_size() >= size
+                && get_cosigned_time(&log.head) > get_cosigned_time(&self.transparency)
+        })
+    }
+
+    /// Returns the index of the open gap, if it presumes a loss because of a refusal of `witness`.
+    fn find_presumed_gap(&self, witness: &str) -> Option<usize> {
+        let is_of_witness = |gap: &Gap| matches!(&gap.cause, GapCause::Witness(name) if name == witness);
+        self.lineage.gaps.iter().position(|gap| gap.to.is_none() && gap.presumed_from.is_some() && is_of_witness(gap))
+    }
+
     /// Whether a gap already accounts for the last start of a majority. The archive opens its gap before the era's check
     /// records that start.
-    pub fn has_gap_since_cold_start(&self) -> bool {
+    fn has_gap_since_cold_start(&self) -> bool {
         let start_time = self.lineage.cold_start_time.filter(|_| self.lineage.is_checked);
         let mut rollbacks = self.lineage.gaps.iter().filter(|gap| gap.cause != GapCause::Restore);
         start_time.is_some_and(|time| rollbacks.any(|gap| gap.detected_at > time))
@@ -119,7 +157,13 @@ impl ControlState {
                 self.judge_refusal(discriminator, witness, time);
                 reporter = Some(node);
             }
-            LineageCommand::DismissRefusal { discriminator } => _ = self.lineage.judged_refusals.insert(discriminator),
+            LineageCommand::DismissRefusal { discriminator, merged_witness } => {
+                self.lineage.judged_refusals.insert(discriminator);
+                if let Some(index) = merged_witness.and_then(|witness| self.find_presumed_gap(&witness)) {
+                    self.lineage.gaps[index].presumed_from = None;
+                    self.lineage.change_version = self.version;
+                }
+            }
             LineageCommand::AcceptGap { id, acceptance } => self.accept_gap(id, acceptance)?,
             LineageCommand::MergeHistory(history) => {
                 reporter = history.node;

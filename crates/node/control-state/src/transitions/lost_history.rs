@@ -23,6 +23,23 @@ impl ControlState {
         self.list_gaps().last().map_or(0, |gap| gap.id)
     }
 
+    /// Returns the end of the latest period whose lost changes have not returned, for a reader that waits until an operator
+    /// can have repeated them. An incomplete restoration ends at `i64::MAX`.
+    pub fn find_last_loss_time(&self) -> Option<i64> {
+        let gaps = self.list_gaps();
+        // A refusal that has opened no gap can still be the only sign of a snapshot of memory.
+        let refusal = match gaps.last().is_some_and(|gap| gap.state == GapState::Closed) {
+            true => self.find_unjudged_refusal(),
+            false => self.findings.find_latest(FindingKind::WitnessRefusal),
+        };
+        let acceptance_time = gaps
+            .into_iter()
+            .filter_map(|gap| gap.acceptance.and(gap.to).filter(|_| gap.state != GapState::Closed))
+            .max();
+        let restoration_time = self.restorations.last().map(|restoration| restoration.time);
+        restoration_time.max(refusal.map(|finding| finding.reported_at)).max(acceptance_time)
+    }
+
     /// Returns the latest refusal of a witness, unless the lineage has decided whether it shows a gap.
     pub fn find_unjudged_refusal(&self) -> Option<&Finding> {
         let refusal = self.findings.find_latest(FindingKind::WitnessRefusal);

@@ -32,8 +32,5 @@ pub fn find_retention_pause(state: &ControlState, time: i64) -> Option<i64> {
 }
 
 fn get_retention_pause_end(state: &ControlState) -> Option<i64> {
-    let refusal_time = state.findings.find_latest(FindingKind::WitnessRefusal).map(|finding| finding.reported_at);
-    let acceptance_time = state.list_gaps().into_iter().filter_map(|gap| gap.acceptance.and(gap.to)).max();
-    let pause_start = state.restorations.last().map(|last| last.time).max(refusal_time).max(acceptance_time);
-    pause_start.map(|time| time.saturating_add(RESTORE_GRACE_NS))
+    state.find_last_loss_time().map(|time| time.saturating_add(RESTORE_GRACE_NS))
 }

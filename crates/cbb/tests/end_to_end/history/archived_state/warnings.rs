@@ -63,6 +63,17 @@ async fn witness_that_refuses_the_log_after_a_gap_is_closed_opens_no_other_and_l
 
     wait_until("the audit log is complete", async || (cluster.run("audit").await.status == 0).then_some(())).await;
     assert_eq!(list_gap_states(&cluster).await, ["closed"]);
+    assert!(!cluster.run("retention list").await.assert_success().stdout.contains("is paused"));
+}
+
+#[tokio::test]
+async fn import_closes_a_gap_that_only_a_witness_has_shown() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    let key = roll_back_witnessed_log(&cluster).await;
+    let _witness = crate::transparency::serve_witness(&cluster, "insurer", &key).await;
+    wait_for_problem(&cluster, "witness insurer has seen").await;
+    import_old_directories(&cluster).await;
+    wait_until("the gap is closed", async || (list_gap_states(&cluster).await == ["closed"]).then_some(())).await;
 }
 
 #[tokio::test]
