@@ -21,11 +21,13 @@ impl From<&Site> for SiteRecord {
 impl EvidenceHeader {
     /// Confirms the registry if `state` is the latest and has no gap that concerns the times `from..=to`.
     pub fn confirm_registry(&mut self, state: &ControlState, is_latest: bool, from: i64, to: i64) {
-        let gaps = state.list_registry_gaps(from, to).into_iter();
+        let gaps = state.list_registry_gaps(from, to);
+        self.is_registry_confirmed = is_latest && gaps.is_empty();
+        // A robot or a revocation that an earlier gap has lost stays missing until an operator repeats it.
+        let gaps = if self.is_registry_confirmed { state.list_registry_gaps(i64::MIN, to) } else { gaps }.into_iter();
         self.registry_gaps = gaps
             .map(|gap| RegistryGap { id: gap.id, from: Some(gap.from).filter(|from| *from != i64::MIN), to: gap.to })
             .collect();
-        self.is_registry_confirmed = is_latest && self.registry_gaps.is_empty();
     }
 
     /// Creates the header of `selection` on `site`, with a context depth of 1 and nothing confirmed.

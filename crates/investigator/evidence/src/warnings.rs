@@ -17,7 +17,9 @@ impl EvidenceHeader {
             (!self.is_fork_absence_confirmed).then(Warning::from_unconfirmed_fork_absence),
             describe_unreadable_payloads(&self.unreadable_payload_robots),
         ];
-        warnings.into_iter().flatten().chain(self.registry_gaps.iter().take(MAX_NAMED_GAPS).map(describe_gap)).collect()
+        let gaps =
+            self.registry_gaps.iter().take(MAX_NAMED_GAPS).map(|gap| describe_gap(gap, self.is_registry_confirmed));
+        warnings.into_iter().flatten().chain(gaps).collect()
     }
 }
 
@@ -26,14 +28,20 @@ pub(crate) fn describe_unreadable_payloads(robots: &[String]) -> Option<Warning>
     Warning::from_names(WarningKind::PayloadsUnavailable, label, robots)
 }
 
-fn describe_gap(gap: &RegistryGap) -> Warning {
+fn describe_gap(gap: &RegistryGap, is_earlier: bool) -> Warning {
     let from = gap.from.map_or_else(|| "an unknown time".to_owned(), format_time);
     let to = gap.to.map(|time| format!(" to {}", format_time(time))).unwrap_or_default();
-    let message = format!(
-        "The recorder has lost its changes from {from}{to} in gap {}, so robots and revocations of that time can be missing.",
-        gap.id
-    );
-    Warning::new(WarningKind::RegistryGap, message)
+    let (kind, effect) = match is_earlier {
+        true => (WarningKind::EarlierRegistryGap, "count only if an operator has repeated them"),
+        false => (WarningKind::RegistryGap, "can be missing"),
+    };
+    let id = gap.id;
+    Warning::new(
+        kind,
+        format!(
+            "The recorder has lost its changes from {from}{to} in gap {id}, so robots and revocations of that time {effect}."
+        ),
+    )
 }
 
 /// Returns the warning about the requested `types` that no stored event has, if there are any.

@@ -85,6 +85,8 @@ pub enum WarningKind {
     DatedByReceipt,
     /// A robot was out of service, which only the operator attests.
     RobotsSuspended,
+    /// A rollback or a restore has lost changes of the registry before the answer's period.
+    EarlierRegistryGap,
     /// A kind of a later release. The warning's severity and message still apply.
     #[serde(other)]
     Other,
@@ -118,6 +120,7 @@ impl WarningKind {
             | Self::OrderUnconfirmed
             | Self::RecordingOrderOnly
             | Self::PathHasOmissions
+            | Self::EarlierRegistryGap
             | Self::TimeUncertain => Severity::Caution,
             Self::ContextOmitted
             | Self::RobotsSuspended

@@ -96,15 +96,24 @@ async fn robot_reveals_a_rollback_without_an_archive_until_an_administrator_acce
     assert!(list_field(&list_audit_entries(&cluster).await, "action").contains(&"gap.accept"));
     enroll_robot(&cluster, "lift").await;
     let later_period = close_window(&cluster, start, &["cart", "lift"]).await;
-    for (selection, expected) in [(&incident.selection, true), (&lost_period, false), (&later_period, true)] {
+    let periods = [
+        (&incident.selection, None),
+        (&lost_period, Some("registry_gap")),
+        (&later_period, Some("earlier_registry_gap")),
+    ];
+    for (selection, expected_kind) in periods {
         let answer = run_query(&cluster, selection).await;
-        assert_eq!(answer["registry_confirmed"], expected, "{selection}");
-        assert_eq!(answer["warnings"].to_string().contains("gap 1"), !expected, "{selection}");
-        let search = cluster.run(&format!("search {selection} --type lidar --format json")).await;
-        assert_eq!(search.stdout.contains("gap 1"), !expected, "{selection}");
-        let verdict = export_and_verify(&cluster, selection).await;
-        assert_eq!(verdict["warnings"].to_string().contains("gap 1"), !expected, "{selection}");
+        assert_eq!(answer["registry_confirmed"], expected_kind != Some("registry_gap"), "{selection}");
+        let search = cluster.run(&format!("search {selection} --type lidar --format json")).await.stdout;
+        let search: Value = serde_json::from_str(&search).unwrap();
+        for document in [answer, search, export_and_verify(&cluster, selection).await] {
+            let warnings = document["warnings"].as_array().unwrap().iter();
+            let warnings = warnings.filter(|warning| warning.to_string().contains("gap 1"));
+            let kinds = Vec::from_iter(warnings.map(|warning| warning["kind"].as_str().unwrap()));
+            assert_eq!(kinds, Vec::from_iter(expected_kind), "{selection}");
+        }
     }
+    cluster.run(&format!("query {later_period} --require-complete")).await.assert_success();
 }
 
 #[tokio::test]
