@@ -69,6 +69,11 @@ impl ClockFile {
         file
     }
 
+    /// Whether `boot` of `chain` is known to have read this clock.
+    pub fn has_boot(&self, chain: ChainId, boot: u32) -> bool {
+        chain == self.chain && (self.first_boot..=self.last_boot).contains(&boot)
+    }
+
     /// Takes `anchor` and `durable_head` if the stored anchor is old, and returns a copy to write in that case.
     pub fn refresh_anchor(&mut self, anchor: Anchor, durable_head: Option<ChainHead>) -> Option<Self> {
         let get_age_ns = |stored: Anchor| anchor.reply_monotonic_time.saturating_sub(stored.reply_monotonic_time);

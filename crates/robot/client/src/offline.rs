@@ -185,8 +185,10 @@ impl OfflineRobot {
     /// Defers payloads from now on, as [`OfflineRobot::start`] does. They are lost unless that call follows.
     pub fn start_deferring(&mut self) {
         if let Some(files) = self.payload_files.take() {
-            let (now, wall_time) = (self.platform.clock.get_monotonic_time(), self.platform.clock.get_wall_time());
-            self.chain.payloads = PayloadBuffer::new(self.config.deferral.clone(), files, now, wall_time);
+            let (now, clock_file) = (self.platform.clock.get_monotonic_time(), self.clock_file.as_ref());
+            self.chain.payloads = PayloadBuffer::new(self.config.deferral.clone(), files, now, |segment| {
+                clock_file.is_some_and(|file| file.has_boot(segment.chain, segment.boot))
+            });
         }
     }
 

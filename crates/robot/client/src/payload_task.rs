@@ -17,58 +17,70 @@ use crate::spool::EncodedSegment;
 /// Segments expire up to this much too late on a robot that writes nothing. A failed job is repeated after it.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A shutdown has a file for each seal interval to write, and each waits for two syncs.
+const SHUTDOWN_JOB_COUNT: usize = 16;
+/// A shutdown gives up after this many consecutive attempts in which every job has failed.
+const MAX_SHUTDOWN_ATTEMPTS: usize = 3;
 
 /// Runs until the spool has its last write. It then stores every segment, so that a restart keeps the buffer.
 pub(crate) async fn run_payload_task(shared: Arc<Shared>) {
-    let mut has_failed = false;
-    loop {
+    let (mut has_failed, mut failed_attempt_count) = (false, 0);
+    while failed_attempt_count < MAX_SHUTDOWN_ATTEMPTS {
         // Each closed segment and each capture is followed by a notification.
         let progress = shared.progress.notified();
-        let (job, file_bytes, is_stopping, has_upload) = {
+        let (jobs, is_stopping, has_upload) = {
             let recording = &mut *shared.recording.lock();
             let is_stopping = recording.should_stop_writer && recording.chain.segments.get_unwritten_bytes() == 0;
             recording.chain.update_payloads();
             let durable_count = recording.chain.segments.get_durable_count();
             let payloads = &mut recording.chain.payloads;
             let has_upload = payloads.get_next_upload_time(durable_count, Instant::now()).is_some();
-            (payloads.take_job(durable_count, is_stopping), payloads.get_file_bytes(), is_stopping, has_upload)
+            let max_count = if is_stopping { SHUTDOWN_JOB_COUNT } else { 1 };
+            (payloads.take_jobs(durable_count, is_stopping, max_count), is_stopping, has_upload)
         };
         if has_upload {
             shared.wake_backlog_lane.notify_one();
         }
-        let Some(job) = job else {
+        if jobs.is_empty() {
             if is_stopping {
                 return;
             }
             let _ = timeout(POLL_INTERVAL, progress).await;
             continue;
+        }
+        let class = if is_stopping { WorkClass::Disk } else { WorkClass::Background };
+        let start_job = |job| {
+            let job_shared = shared.clone();
+            shared.platform.run_blocking(class, move || perform_job(&job_shared, job))
         };
-        let job_shared = shared.clone();
-        let perform = move || perform_job(&job_shared, job, file_bytes);
-        let result = shared.platform.run_blocking(WorkClass::Background, perform).await;
-        let had_failed = std::mem::replace(&mut has_failed, result.is_err());
-        if let Err(error) = result {
-            if !had_failed {
-                tracing::error!(%error, "cannot store deferred payloads; they stay in memory");
-            }
-            if is_stopping {
-                return;
-            }
+        let mut results = Vec::new();
+        for running_job in Vec::from_iter(jobs.into_iter().map(start_job)) {
+            results.push(running_job.await);
+        }
+        let error = results.iter().find_map(|result| result.as_ref().err());
+        let had_failed = std::mem::replace(&mut has_failed, error.is_some());
+        if let Some(error) = error.filter(|_| !had_failed) {
+            tracing::error!(%error, "cannot store deferred payloads; they stay in memory");
+        }
+        if results.iter().any(Result::is_ok) {
+            failed_attempt_count = 0;
+        } else {
+            failed_attempt_count += usize::from(is_stopping);
             sleep(POLL_INTERVAL).await;
         }
     }
 }
 
-fn perform_job(shared: &Shared, job: Job, file_bytes: u64) -> Result<(), ClientError> {
+fn perform_job(shared: &Shared, job: Job) -> Result<(), ClientError> {
     let directory = &shared.payload_directory;
     let (key, name, byte_count) = match job {
         Job::Remove(name) => return directory.remove_file(name),
         Job::Pin { key, name } => {
             directory.pin_file(name).map(|()| (key, FileName { is_pinned: true, ..name }, None))?
         }
-        Job::Write { key, name, descriptor, builder } => {
+        Job::Write { key, name, descriptor, builder, used_bytes } => {
             let segment = EncodedSegment { descriptor, bytes: builder.finish(Compression::Fast) };
-            directory.write_segment(name, &segment, file_bytes)?;
+            directory.write_segment(name, &segment, used_bytes)?;
             (key, name, Some(segment.bytes.len() as u64))
         }
     };

@@ -404,7 +404,12 @@ impl Robot {
         self.tasks.lanes.stop();
         shared.recording.lock().should_stop_writer = true;
         shared.wake_writer.notify_one();
-        let _ = timeout(SHUTDOWN_WRITE_TIMEOUT, self.tasks.ended.lock().await.recv()).await;
+        let count_unstored_segments = || shared.recording.lock().chain.payloads.count_unstored_segments();
+        let mut unstored_count = count_unstored_segments();
+        // A slow disk is not stalled while it stores payloads.
+        while timeout(SHUTDOWN_WRITE_TIMEOUT, self.tasks.ended.lock().await.recv()).await.is_err()
+            && std::mem::replace(&mut unstored_count, count_unstored_segments()) > unstored_count
+        {}
         self.abort();
 
         let recording = shared.recording.lock();
@@ -414,7 +419,14 @@ impl Robot {
                 cause.unwrap_or_else(|| format!("no write completed within timeout={SHUTDOWN_WRITE_TIMEOUT:?}")),
             ));
         }
+        let (unstored_count, memory_bytes) =
+            (recording.chain.payloads.count_unstored_segments(), recording.chain.payloads.get_memory_bytes());
         drop(recording);
+        if unstored_count > 0 {
+            return Err(ClientError::SpoolWrite(format!("deferred payloads are lost: segment_count={unstored_count}")));
+        } else if memory_bytes > 0 {
+            tracing::warn!(memory_bytes, "discarding the deferred payloads that exceed flash_limit_bytes");
+        }
         Ok(self.count_unsaved_entries() == 0 && is_declared && !has_pinned_payloads())
     }
 

@@ -51,8 +51,9 @@ impl ChainWriter {
         let now = self.clock.get_monotonic_time();
         if let Some(TimeInterval { earliest, latest }) = self.time_bounds.estimate_time(now) {
             let [earliest, latest] = [earliest, latest].map(|time| time.saturating_sub_unsigned(now));
-            self.payloads.pin_windows(now, TimeInterval { earliest, latest });
+            self.payloads.set_time_offset(TimeInterval { earliest, latest });
         }
+        self.payloads.pin_windows(now);
         self.payloads.expire_segments(now);
     }
 }

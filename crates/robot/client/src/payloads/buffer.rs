@@ -16,6 +16,8 @@ use crate::{DeferralOptions, Event};
 const MAX_WINDOWS: usize = 64;
 /// A window stays in force for this long after its end, for events that reach the chain late.
 const WINDOW_GRACE_NS: i64 = 5_000_000_000;
+/// The `clock_offset` of a file that was written before any anchor.
+const UNKNOWN_OFFSET: i64 = i64::MIN;
 
 /// Identifies a segment within one boot. Keys ascend with the time of recording.
 pub(crate) type PayloadKey = u64;
@@ -38,12 +40,39 @@ struct HeldSegment {
     /// The monotonic time at which the segment is discarded unless it is pinned.
     expires_at: u64,
     is_of_this_boot: bool,
+    /// Whether its monotonic times are of the present clock, as those of an earlier run without a reboot are.
+    has_this_clock: bool,
+}
+
+impl HeldSegment {
+    /// Returns the true times of the segment's payloads. `offset` is that of the present clock.
+    fn get_times(&self, offset: TimeOffset) -> TimeInterval {
+        let [min_offset, max_offset] = match self.descriptor.clock_offset {
+            _ if self.has_this_clock => [offset.earliest, offset.latest],
+            UNKNOWN_OFFSET => return TimeInterval { earliest: i64::MIN, latest: i64::MAX },
+            stored_offset => [stored_offset; 2],
+        };
+        TimeInterval {
+            earliest: min_offset.saturating_add_unsigned(self.descriptor.first_monotonic_time),
+            latest: max_offset.saturating_add_unsigned(self.descriptor.last_monotonic_time),
+        }
+    }
 }
 
 /// One operation on the `payloads` directory.
 pub(crate) enum Job {
-    Write { key: PayloadKey, name: FileName, descriptor: SegmentDescriptor, builder: Arc<SegmentBuilder> },
-    Pin { key: PayloadKey, name: FileName },
+    /// The other files take `used_bytes`.
+    Write {
+        key: PayloadKey,
+        name: FileName,
+        descriptor: SegmentDescriptor,
+        builder: Arc<SegmentBuilder>,
+        used_bytes: u64,
+    },
+    Pin {
+        key: PayloadKey,
+        name: FileName,
+    },
     Remove(FileName),
 }
 
@@ -62,29 +91,36 @@ pub(crate) struct PayloadBuffer {
     obsolete_files: Vec<FileName>,
     /// The windows of true time whose payloads a node has requested.
     windows: Vec<TimeInterval>,
+    /// `None` until an anchor dates the present clock.
+    time_offset: Option<TimeOffset>,
     memory_bytes: u64,
     file_bytes: u64,
     pinned_bytes: u64,
 }
 
 impl PayloadBuffer {
-    /// Takes over the `files` of earlier boots. `now` is the monotonic time at the robot's `wall_time`.
-    pub fn new(options: DeferralOptions, mut files: Vec<StoredFile>, now: u64, wall_time: i64) -> Self {
+    /// Takes over the `files` of earlier boots at the monotonic time `now`. `has_this_clock` says whether the boot of a
+    /// segment has read the present monotonic clock. The wall clock can be wrong by any amount, so it dates nothing.
+    pub fn new(
+        options: DeferralOptions,
+        mut files: Vec<StoredFile>,
+        now: u64,
+        has_this_clock: impl Fn(&SegmentDescriptor) -> bool,
+    ) -> Self {
         let mut buffer = Self { options, ..Self::default() };
-        let get_time = |descriptor: &SegmentDescriptor| {
-            descriptor.clock_offset.saturating_add_unsigned(descriptor.last_monotonic_time)
-        };
-        files.sort_by_key(|file| get_time(&file.descriptor));
+        files.sort_by_key(|StoredFile { descriptor, .. }| {
+            (has_this_clock(descriptor), descriptor.boot, descriptor.range.sequences.first)
+        });
         for StoredFile { name, descriptor, byte_count } in files {
-            let age_ns = wall_time.saturating_sub(get_time(&descriptor)).max(0).unsigned_abs();
-            let expires_at = now + buffer.options.get_duration_ns().saturating_sub(age_ns);
-            let contents = Contents::File(name);
+            let has_this_clock = has_this_clock(&descriptor);
+            let start = if has_this_clock { descriptor.last_monotonic_time } else { now };
             let key = buffer.add_segment(HeldSegment {
                 descriptor,
-                contents,
+                contents: Contents::File(name),
                 byte_count,
-                expires_at,
+                expires_at: start.saturating_add(buffer.options.get_duration_ns()),
                 is_of_this_boot: false,
+                has_this_clock,
             });
             if name.is_pinned {
                 buffer.pin_segment(key);
@@ -131,6 +167,7 @@ impl PayloadBuffer {
             contents: Contents::Memory(builder.into()),
             expires_at: descriptor.last_monotonic_time.saturating_add(self.options.get_duration_ns()),
             is_of_this_boot: true,
+            has_this_clock: true,
         });
         while self.memory_bytes > self.options.memory_limit_bytes
             && let Some(&key) = self.buffered_keys.iter().find(|key| self.segments[key].is_of_this_boot)
@@ -207,18 +244,25 @@ impl PayloadBuffer {
         }
     }
 
-    /// Pins the segments that can have a payload of a requested window, and forgets the windows that ended before the
-    /// monotonic time `now`.
-    pub fn pin_windows(&mut self, now: u64, offset: TimeOffset) {
-        let mut windows = std::mem::take(&mut self.windows);
-        if windows.is_empty() {
+    /// Takes the `offset` that the latest anchors give. The first one shows the age of the segments of other clocks.
+    pub fn set_time_offset(&mut self, offset: TimeOffset) {
+        if self.time_offset.replace(offset).is_some() {
             return;
         }
-        self.pin_segments(|HeldSegment { descriptor, is_of_this_boot, .. }| {
-            let [min_offset, max_offset] =
-                if *is_of_this_boot { [offset.earliest, offset.latest] } else { [descriptor.clock_offset; 2] };
-            let earliest = min_offset.saturating_add_unsigned(descriptor.first_monotonic_time);
-            let latest = max_offset.saturating_add_unsigned(descriptor.last_monotonic_time);
+        for segment in self.segments.values_mut().filter(|segment| !segment.has_this_clock) {
+            let time = segment.get_times(offset).latest.saturating_sub(offset.earliest);
+            let expires_at = time.saturating_add_unsigned(self.options.get_duration_ns());
+            segment.expires_at = segment.expires_at.min(expires_at.max(0).unsigned_abs());
+        }
+    }
+
+    /// Pins the segments that can have a payload of a requested window, and forgets the windows that ended before the
+    /// monotonic time `now`.
+    pub fn pin_windows(&mut self, now: u64) {
+        let Some(offset) = self.time_offset.filter(|_| !self.windows.is_empty()) else { return };
+        let mut windows = std::mem::take(&mut self.windows);
+        self.pin_segments(|segment| {
+            let TimeInterval { earliest, latest } = segment.get_times(offset);
             windows.iter().any(|window| earliest <= window.latest && window.earliest <= latest)
         });
         windows.retain(|window| {
@@ -241,31 +285,51 @@ impl PayloadBuffer {
         !segment.is_of_this_boot || segment.descriptor.range.sequences.last < durable_count
     }
 
-    /// Returns the next operation on the directory. The newest payloads, which are the closest to an incident, come
-    /// first. With `is_stopping`, the segments that are not pinned follow.
-    pub(crate) fn take_job(&mut self, durable_count: u64, is_stopping: bool) -> Option<Job> {
-        if let Some(name) = self.obsolete_files.pop() {
-            return Some(Job::Remove(name));
+    /// Returns up to `max_count` operations on the directory, which can run at once. The newest payloads, which are the
+    /// closest to an incident, come first. With `is_stopping`, the segments that are not pinned follow.
+    pub(crate) fn take_jobs(&mut self, durable_count: u64, is_stopping: bool, max_count: usize) -> Vec<Job> {
+        if !self.obsolete_files.is_empty() {
+            let start = self.obsolete_files.len().saturating_sub(max_count);
+            return self.obsolete_files.drain(start..).map(Job::Remove).collect();
         }
         let buffered_keys = self.buffered_keys.iter().rev().take_while(|_| is_stopping);
-        let mut keys = self.unstored_keys.iter().rev().chain(buffered_keys);
-        keys.find_map(|&key| {
+        let clock_offset = self.time_offset.map_or(UNKNOWN_OFFSET, |offset| offset.earliest.midpoint(offset.latest));
+        let mut planned_bytes = self.file_bytes;
+        let create_job = |&key: &PayloadKey| {
             let (HeldSegment { descriptor, contents, .. }, is_pinned) =
                 (&self.segments[&key], !self.buffered_keys.contains(&key));
-            let has_space =
-                self.file_bytes + u64::from(descriptor.uncompressed_bytes) <= self.options.flash_limit_bytes;
+            let has_space = self.has_flash_space(planned_bytes, descriptor);
             match contents {
                 Contents::File(name) => is_pinned.then_some(Job::Pin { key, name: *name }),
                 Contents::Memory(builder) => (has_space && self.is_durable(key, durable_count)).then(|| {
-                    let name = FileName {
-                        chain: descriptor.chain,
-                        first_sequence: descriptor.range.sequences.first,
-                        is_pinned,
-                    };
-                    Job::Write { key, name, descriptor: *descriptor, builder: builder.clone() }
+                    let (chain, first_sequence) = (descriptor.chain, descriptor.range.sequences.first);
+                    let used_bytes = planned_bytes;
+                    planned_bytes += u64::from(descriptor.uncompressed_bytes);
+                    Job::Write {
+                        key,
+                        name: FileName { chain, first_sequence, is_pinned },
+                        descriptor: SegmentDescriptor { clock_offset, ..*descriptor },
+                        builder: builder.clone(),
+                        used_bytes,
+                    }
                 }),
             }
-        })
+        };
+        self.unstored_keys.iter().rev().chain(buffered_keys).filter_map(create_job).take(max_count).collect()
+    }
+
+    fn has_flash_space(&self, used_bytes: u64, descriptor: &SegmentDescriptor) -> bool {
+        used_bytes + u64::from(descriptor.uncompressed_bytes) <= self.options.flash_limit_bytes
+    }
+
+    /// Returns how many segments a shutdown still has to store: the pinned ones, and the others within the flash limit.
+    pub(crate) fn count_unstored_segments(&self) -> usize {
+        let buffered_segments = self.buffered_keys.iter().map(|key| &self.segments[key]);
+        let is_due = |segment: &&HeldSegment| {
+            matches!(segment.contents, Contents::Memory(_))
+                && self.has_flash_space(self.file_bytes, &segment.descriptor)
+        };
+        self.unstored_keys.len() + buffered_segments.filter(is_due).count()
     }
 
     /// Notes that the segment `key` is now in the file `name`, which has `byte_count` bytes if it is new.
@@ -320,10 +384,6 @@ impl PayloadBuffer {
     /// Whether a requested window can still pin a segment.
     pub fn has_window(&self) -> bool {
         !self.windows.is_empty()
-    }
-
-    pub(crate) fn get_file_bytes(&self) -> u64 {
-        self.file_bytes
     }
 
     /// Returns the memory of all segments.

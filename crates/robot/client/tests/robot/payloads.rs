@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_client::{DeferralOptions, Event, OfflineRobot, Robot, SalvagedSpool};
@@ -169,6 +170,7 @@ async fn keeps_the_buffer_across_a_restart_until_it_expires() {
     for (downtime, expected_count) in [(5 * SECOND, 30), (60 * SECOND, 0)] {
         let cluster = FakeCluster::start().await;
         let machine = TestRobot::enroll(&cluster, 1);
+        machine.clock.clock_id.set("boot".into()).unwrap();
         let robot = start_deferring(&machine, keep_for(30));
         let frames = record_frames(&robot, 3 * SECOND).await;
         assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
@@ -179,6 +181,77 @@ async fn keeps_the_buffer_across_a_restart_until_it_expires() {
         assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
         assert_eq!(count_saved(&cluster, &frames), expected_count);
         assert_eq!(list_payload_files(&machine), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn anchors_and_not_the_wall_clock_expire_the_buffer_after_a_reboot() {
+    for (downtime, wall_error_s, expected_count) in [(5 * SECOND, 300, 30), (60 * SECOND, -300, 0)] {
+        let cluster = FakeCluster::start().await;
+        let machine = TestRobot::enroll(&cluster, 1);
+        machine.clock.wall_error_ns.store(wall_error_s * 1_000_000_000, Ordering::Relaxed);
+        let robot = start_deferring(&machine, keep_for(30));
+        let frames = record_frames(&robot, 3 * SECOND).await;
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+        drop(robot);
+        sleep(downtime).await;
+        let robot = start_deferring(&machine, keep_for(30));
+        sleep(5 * SECOND).await;
+        record_collision(&robot);
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+        assert_eq!(count_saved(&cluster, &frames), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn captures_a_window_of_an_offline_run_whose_wall_clock_was_wrong() {
+    for has_clock_id in [true, false] {
+        let cluster = FakeCluster::start().await;
+        cluster.set_all_node_states(HostState::Killed);
+        let (machine, start) = (TestRobot::enroll(&cluster, 1), cluster.clock.get_wall_time());
+        has_clock_id.then(|| machine.clock.clock_id.set("boot".into()));
+        machine.clock.wall_error_ns.store(-start, Ordering::Relaxed);
+        let robot = start_deferring(&machine, keep_for(60));
+        let frames = record_frames(&robot, 3 * SECOND).await;
+        let window = TimeInterval { earliest: start, latest: cluster.clock.get_wall_time() };
+        robot.shutdown(Duration::ZERO).await.unwrap();
+        drop(robot);
+
+        machine.clock.wall_error_ns.store(0, Ordering::Relaxed);
+        cluster.set_all_node_states(HostState::Up);
+        let robot = start_deferring(&machine, keep_for(60));
+        request_capture(&cluster, NodeMessage::Capture { id: 1, window, ranges: Vec::new() }).await;
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+        assert_eq!(count_saved(&cluster, &frames), 30, "has_clock_id={has_clock_id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_repeats_a_failed_write_of_the_buffer_and_reports_a_lasting_failure() {
+    for is_lasting in [false, true] {
+        let cluster = FakeCluster::start().await;
+        let machine = TestRobot::enroll(&cluster, 1);
+        let robot = start_deferring(&machine, keep_for(600));
+        let frames = record_frames(&robot, 3 * SECOND).await;
+        let deadline = robot.prepare_shutdown(DRAIN_TIMEOUT).await;
+        // That is enough for the spool, and not for a payload.
+        let used_bytes: u64 = machine.disk.list_files().iter().map(|(_, length)| length).sum();
+        machine.disk.lock_faults().capacity_bytes = Some(used_bytes + FRAME_BYTES as u64);
+        let repair = async {
+            sleep(3 * SECOND / 2).await;
+            machine.disk.lock_faults().capacity_bytes.take_if(|_| !is_lasting);
+        };
+        let (result, ()) = tokio::join!(robot.finish_shutdown(deadline), repair);
+        drop(robot);
+        if is_lasting {
+            assert!(result.unwrap_err().to_string().contains("deferred payloads"));
+            continue;
+        }
+        assert!(result.unwrap());
+        let robot = start_deferring(&machine, keep_for(600));
+        record_collision(&robot);
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+        assert_eq!(count_saved(&cluster, &frames), 30);
     }
 }
 
