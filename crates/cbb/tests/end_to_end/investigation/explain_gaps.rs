@@ -87,3 +87,56 @@ async fn reads_a_local_time_in_the_time_zone_of_the_site_of_that_time() {
     cluster.run("robot move cart --site plant").await.assert_success();
     cluster.run(&format!("explain {}", describe(&later))).await.assert_error(2, "ambiguous");
 }
+
+fn list_warning_kinds(explanation: &Value) -> Vec<&str> {
+    crate::harness::list_field(&explanation["warnings"], "kind")
+}
+
+#[tokio::test]
+async fn names_a_robot_that_has_lost_events_before_the_explained_one() {
+    let cluster = start_with_robots("", &["cart", "lift"]).await;
+    let list_warnings = async |robot: &str, event: &Value| {
+        let explanation = run_explain(&cluster, &format!("{robot}:{} --since 1h", event["sequence"])).await;
+        list_warning_kinds(&explanation).join(" ")
+    };
+    let mut cart = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    let start = cart.save_event(json!({"type": "start"})).await;
+    cart.kill().await;
+    let brake = record_event(&cluster, "cart", json!({"type": "brake"})).await;
+    assert_eq!([list_warnings("cart", &start).await, list_warnings("cart", &brake).await], ["", "robots_incomplete"]);
+
+    // The declaration of this loss is no ancestor.
+    let mut lift = crate::robot_session::RunningAgent::start(&cluster, "lift", "");
+    lift.save_event(json!({"type": "start"})).await;
+    let start_time = Timestamp::now();
+    wait_for_event_age(&cluster, "--robot lift --type start", 2).await;
+    let brake = lift.save_event(json!({"type": "brake"})).await;
+    assert_eq!(list_warnings("lift", &brake).await, "");
+    let age_ms = Timestamp::now().duration_since(start_time).as_millis() as u64;
+    lift.send_request(json!({"command": "report_dropped_events", "event_count": 1, "age_ms": age_ms})).await;
+    lift.finish().await;
+    assert_eq!(list_warnings("lift", &brake).await, "robots_incomplete");
+}
+
+#[tokio::test]
+async fn names_an_ancestor_that_can_be_later_than_a_delayed_event() {
+    let cluster = TestCluster::start().await;
+    let mut cart = RawRobot::enroll(&cluster, "cart").await;
+    cart.record("collision", b"", |_| {});
+    let mut monotonic_time = 0;
+    cart.record("pose", b"", |header| {
+        (header.flags.delay, monotonic_time) =
+            (cbb_format::EntryDelay::from_nanoseconds(300_000_000), header.monotonic_time);
+    });
+    cart.record("stop", b"", |header| header.flags.delay = cbb_format::EntryDelay::ZERO);
+    let mut connection = cart.connect(0).await;
+    let fetch_anchor = async || connection.fetch_anchor(monotonic_time).await;
+    let anchor = crate::harness::wait_until("the node issues a time", fetch_anchor).await;
+    let anchor = cbb_format::system::SystemEvent::Anchor(anchor);
+    cart.record(anchor.get_type(), &anchor.encode(), |_| {});
+    upload_ranges(&cart, &[(2, FIRST_EVENT + 3)]).await;
+    for (sequence, is_delayed) in [(FIRST_EVENT + 1, true), (FIRST_EVENT + 2, false)] {
+        let explanation = run_explain(&cluster, &format!("cart:{sequence}")).await;
+        assert_eq!(list_warning_kinds(&explanation).contains(&"recording_order_only"), is_delayed, "{explanation}");
+    }
+}

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cbb_evidence::{Answer, Event, EventId, format_time};
-use cbb_format::system::is_system_type;
-use cbb_format::{ChainId, NANOSECONDS_PER_SECOND};
+use cbb_format::system::{self, is_system_type};
+use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, loss};
 use serde::Serialize;
 
 /// Without a [`Horizon`], folding examines at least this much time before the event.
@@ -83,6 +83,10 @@ pub(crate) struct Ancestry<'a> {
     /// The entries with citations among those that were examined or skipped for their type, the latest first.
     pub(crate) citing: Vec<Event<'a>>,
     pub(crate) open_ends: Vec<OpenEnd<'a>>,
+    /// The latest entry of each chain in the examined time, which can be the event.
+    pub(crate) heads: BTreeMap<ChainId, Event<'a>>,
+    /// The robots of which an entry of that time declares lost events.
+    pub(crate) lossy_robots: BTreeSet<&'a str>,
     /// The event and the ancestors to list.
     pub(crate) listed: BTreeSet<EventId>,
     /// Whether there can be accepted ancestors that are neither listed nor folded.
@@ -105,6 +109,8 @@ impl<'a> Ancestry<'a> {
             distances: BTreeMap::from([(event.robot(), 0)]),
             citing: Vec::new(),
             open_ends: Vec::new(),
+            heads: BTreeMap::new(),
+            lossy_robots: BTreeSet::new(),
             listed: BTreeSet::from([id]),
             is_truncated: false,
         };
@@ -159,6 +165,11 @@ impl<'a> Ancestry<'a> {
         // What led to an event of another site is not the caller's to know.
         if event.is_withheld() || event.is_hidden() {
             return true;
+        }
+        if is_required {
+            let head = self.heads.entry(event.chain()).or_insert(event);
+            *head = std::cmp::max_by_key(*head, event, Event::sequence);
+            self.lossy_robots.extend(declares_loss(&event).then(|| event.robot()));
         }
         if max_entry_count > 0 && event.citations().len() > 0 {
             self.citing.push(event);
@@ -314,6 +325,12 @@ impl<'a> LinkedListing<'a> {
         }
         self.listed.contains(&event.id())
     }
+}
+
+/// Whether `entry` states that its robot has lost events before it.
+fn declares_loss(entry: &Event<'_>) -> bool {
+    let event_type = entry.event_type();
+    [system::OVERFLOW, system::RECOVERY].contains(&event_type) || loss::find_max_age_ns(event_type).is_some()
 }
 
 fn list_targets<'a>(answer: &'a Answer, event: Event<'a>) -> impl Iterator<Item = Event<'a>> {

@@ -2,5 +2,6 @@
 
 mod ancestor_loader;
 pub(crate) mod ancestors;
+mod caveats;
 pub(crate) mod path_search;
 pub(crate) mod question;

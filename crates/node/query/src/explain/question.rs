@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cbb_control_state::Site;
-use cbb_evidence::{Answer, EdgeKind, Event, Reason, RelationKind, Selection, TimeBasis, format_time};
+use cbb_evidence::{Answer, EdgeKind, Event, Incomplete, Reason, RelationKind, Selection, TimeBasis, format_time};
 use cbb_format::SequenceRange;
 use cbb_format::system::is_system_type;
 use cbb_warning::{Warning, WarningKind};
@@ -14,6 +14,7 @@ use crate::evaluation::loader::{EntrySet, Loader};
 use crate::evaluation::session::QuerySession;
 use crate::explain::ancestor_loader::load_ancestors;
 use crate::explain::ancestors::{AncestorOptions, Ancestry, Fold};
+use crate::explain::caveats::{describe_later_ancestors, describe_lost_ancestors};
 use crate::explain::path_search::{PathSearch, SearchOutcome};
 use crate::matching::search::{Search, SearchOutput};
 use crate::scan::{BestMatches, ScanTarget};
@@ -221,7 +222,8 @@ impl Question {
                     Subject::Event(reference) => reference.resolve(answer)?,
                     Subject::LastEvent(robot, time) => find_last_listed_event(answer, robot, *time)?,
                 };
-                Ok(list_ancestors(answer, event, subject, options, is_exhaustive))
+                let ancestry = Ancestry::new(answer, event.id(), options);
+                Ok(list_ancestors(&ancestry, event, subject, &answer.get_summary().incomplete, is_exhaustive))
             }
             Self::Relation(first, second) => {
                 let mut relation = answer.relate(first.resolve(answer)?.id(), second.resolve(answer)?.id());
@@ -255,14 +257,15 @@ impl Question {
     }
 }
 
+/// `spans` are the known missing spans of the ancestors' robots.
 fn list_ancestors(
-    answer: &Answer,
+    ancestry: &Ancestry<'_>,
     event: Event<'_>,
     subject: &Subject,
-    options: &AncestorOptions,
+    spans: &[Incomplete],
     is_exhaustive: bool,
 ) -> EventList {
-    let ancestry = Ancestry::new(answer, event.id(), options);
+    let answer = ancestry.answer;
     let possibly_later = matches!(subject, Subject::LastEvent(_, time) if event.interval().latest > *time);
     let candidates = [
         (
@@ -276,6 +279,9 @@ fn list_ancestors(
             "The event's time bounds extend past the requested time, so it may have come after that time.",
         ),
     ];
+    let mut warnings = list_warnings(answer, &candidates);
+    warnings.extend(describe_lost_ancestors(ancestry, spans));
+    warnings.extend(describe_later_ancestors(ancestry, &event));
     let fields = AncestorFields {
         robot: event.robot().into(),
         sequence: event.sequence(),
@@ -283,7 +289,7 @@ fn list_ancestors(
         truncated: ancestry.is_truncated,
         search_complete: is_exhaustive,
         possibly_later,
-        warnings: list_warnings(answer, &candidates),
+        warnings,
         folded: ancestry.list_folds(),
     };
     EventList::new(&fields, "events", answer.sort_events(ancestry.listed.iter().copied()))
@@ -318,7 +324,10 @@ impl QuerySession {
                 let find_event = |answer: &Answer| Ok(reference.resolve(answer)?.id());
                 let (answer, is_exhaustive) = load_ancestors(&mut loader, find_event, token, options).await?;
                 let is_exhaustive = is_exhaustive && is_certain && loader.header.is_fork_absence_confirmed;
-                let list = list_ancestors(&answer, reference.resolve(&answer)?, subject, options, is_exhaustive);
+                let event = reference.resolve(&answer)?;
+                let ancestry = Ancestry::new(&answer, event.id(), options);
+                let spans = self.list_spans_at_heads(&ancestry).await?;
+                let list = list_ancestors(&ancestry, event, subject, &spans, is_exhaustive);
                 Ok((answer, list))
             }
             Question::Relation(first, second) => {
