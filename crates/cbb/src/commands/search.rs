@@ -21,8 +21,8 @@ const DEFAULT_RANGE: SignedDuration = SignedDuration::from_hours(24);
 
 /// Find or count events by type, robot, zone, text or payload field, in a range of any length
 ///
-/// Without --site, every site that you may read is searched, and without --from and --to, the last
-/// 24 hours. Here --zone and --near apply to each event, not to its robot.
+/// Without --site, every site that you may read is searched, and without --from and --to, all of --date or
+/// the last 24 hours. Here --zone and --near apply to each event, not to its robot.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   cbb search --site plant --urgent --newest-first
@@ -170,7 +170,10 @@ pub(super) fn describe_event(site: Option<&str>, fields: Option<&str>) -> Option
 fn add_defaults(mut selection: SelectionArguments) -> SelectionArguments {
     selection.site.get_or_insert_default();
     let now = Timestamp::now();
-    if selection.to.is_none() {
+    if let Some(date) = &selection.date {
+        selection.from.get_or_insert_with(|| date.clone());
+        selection.to.get_or_insert_with(|| date.clone());
+    } else if selection.to.is_none() {
         selection.from.get_or_insert_with(|| (now - DEFAULT_RANGE).to_string());
         selection.to = Some(now.to_string());
     }

@@ -47,6 +47,9 @@ pub fn describe_selection(selection: &Selection) -> SelectionRequest {
 
 /// Returns the selection that `arguments` give, with the bundle's own in place of those omitted.
 pub fn resolve_selection(answer: &Answer, arguments: &SelectionArguments) -> Result<Selection, BadInput> {
+    if arguments.date.is_some() && arguments.from.is_none() && arguments.to.is_none() {
+        return Err(BadInput::new("--date needs --from or --to, because a bundle has its own window"));
+    }
     let header = answer.get_header();
     let own = &header.selection;
     let defaults = describe_selection(own);
@@ -70,8 +73,15 @@ pub fn check_robot_names(answer: &Answer, names: &[String]) -> Result<(), String
 /// Narrows a bundle's answer to the selection that `arguments` give.
 pub fn select_answer(answer: Answer, arguments: &SelectionArguments) -> Result<Answer, BadInput> {
     let selection = resolve_selection(&answer, arguments)?;
-    if selection == answer.get_header().selection {
-        return Ok(answer);
+    let is_same = selection == answer.get_header().selection;
+    let answer = if is_same { answer } else { answer.reselect(selection).map_err(BadInput::new)? };
+    let inherits_area = arguments.zones.is_empty() && arguments.near.is_none();
+    let is_elsewhere = |name: &&String| answer.get_summary().elsewhere.contains(name);
+    match arguments.robots.iter().filter(|_| inherits_area).find(is_elsewhere) {
+        Some(name) => Err(BadInput::new(format!(
+            "the bundle lacks the events of robot {name:?}, which was elsewhere than in the bundle's area; \
+             name that area with --zone or --near to see the robot's coverage"
+        ))),
+        None => Ok(answer),
     }
-    answer.reselect(selection).map_err(BadInput::new)
 }

@@ -161,3 +161,23 @@ async fn events_just_outside_the_range_do_not_count_toward_the_limit() {
         }
     }
 }
+
+#[tokio::test]
+async fn answer_has_the_date_and_the_robot_that_were_named_or_fails() {
+    let (cluster, start) = (start_with_robots("", &["cart", "lift"]).await, Timestamp::now());
+    record_event(&cluster, "lift", json!({"type": "enter", "zone": "aisle"})).await;
+    wait_for_event_age(&cluster, "--robot lift --type enter", 2).await;
+    let window_start = Timestamp::now();
+    record_event(&cluster, "cart", json!({"type": "collision", "zone": "dock"})).await;
+    let earlier_date = (start - jiff::SignedDuration::from_hours(5 * 24)).strftime("%F");
+    for (options, expected_count) in [(String::new(), 1), (format!("--date {earlier_date}"), 0)] {
+        let search = format!("search --site plant --type collision --count --format json {options}");
+        assert_eq!(cluster.run(&search).await.parse_json()["total_count"], expected_count);
+    }
+
+    let selection = close_window(&cluster, window_start, &["cart", "lift"]).await;
+    cluster.run(&format!("export {selection} --zone dock --output incident.cbb")).await.assert_success();
+    cluster.run(&format!("search {OFFLINE} --date {earlier_date}")).await.assert_error(2, "--date needs");
+    cluster.run(&format!("query {OFFLINE} --robot lift")).await.assert_error(2, "elsewhere");
+    cluster.run(&format!("query {OFFLINE} --robot lift --zone dock")).await.assert_success();
+}
