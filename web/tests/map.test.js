@@ -56,6 +56,14 @@ describe("the map", () => {
     assert.deepEqual(await listLabels(page, "stolen"), ["stolen (revoked key)"]);
   });
 
+  it("marks the pose of a salvaged robot that has never connected", async (test) => {
+    createSite("wreck", ["wrecked"]);
+    const [{ sequence }] = workspace.recordEvents("wrecked", [createEvent("collision", 9)], "--offline");
+    workspace.runCommand(["robot", "salvage", "wrecked"]);
+    const page = await openSite(test, "wreck", { event: `wrecked:${sequence}` });
+    assert.deepEqual(await listLabels(page, "wrecked"), ["wrecked (time unknown)"]);
+  });
+
   it("labels a fork among many robots", async (test) => {
     const others = Array.from({ length: 9 }, (_, index) => `cart-${index}`);
     createSite("crowd", ["twin", ...others]);

@@ -6,7 +6,7 @@ import { LabelLayer } from "../ui/label-layer.js";
 import { listCurrentPoses } from "./trajectories.js";
 
 /**
- * @import { Track } from "../incident/model.js"
+ * @import { Timeline, Track } from "../incident/model.js"
  * @import { IncidentState } from "../incident/state.js"
  * @import { Point } from "../ui/canvas-surface.js"
  * @import { MapView } from "./map-view.js"
@@ -19,6 +19,20 @@ const TRAIL_POINT_COUNT = 30;
 const STALE_POSE_MS = 2000;
 /** The same for a robot whose later poses the question can omit. */
 const STALE_FILTERED_POSE_MS = 1;
+/** With wider bounds, a pose can belong to a very different time than the one at which it is drawn. */
+const MAX_POSE_UNCERTAINTY_MS = 5000;
+
+/**
+ * Returns why the pose of the event at `index` is no evidence of where its robot was at that time.
+ * @param {Timeline} timeline
+ * @param {number | null} index
+ * @param {number} flags
+ */
+function describeDistrust({ earliestOffsets, latestOffsets }, index, flags) {
+  const isUndated = index !== null && latestOffsets[index] - earliestOffsets[index] > MAX_POSE_UNCERTAINTY_MS;
+  const signature = flags & Flag.UNSEALED ? "unsigned" : flags & Flag.AFTER_REVOCATION ? "revoked key" : null;
+  return [signature, isUndated && "time unknown"].filter(Boolean).join(", ") || null;
+}
 
 /**
  * @param {MapView} map
@@ -36,7 +50,7 @@ export function paintRobots(map, { cursor, timeline }, trajectories, hasTypeFilt
     const isInView = x > -100 && y > -100 && x < surface.width + 100 && y < surface.height + 100;
     const isFiltered = hasTypeFilter || !selectedRobots.has(trajectory.track.robot);
     const isStale = cursor - pose.time > (isFiltered ? STALE_FILTERED_POSE_MS : STALE_POSE_MS);
-    const distrust = flags & Flag.UNSEALED ? "unsigned" : flags & Flag.AFTER_REVOCATION ? "revoked key" : null;
+    const distrust = describeDistrust(timeline, pose.event, flags);
     return isInView ? { trajectory, pose, x, y, rank, isFiltered, isStale, distrust } : [];
   });
   robots.sort((left, right) => left.rank - right.rank);
