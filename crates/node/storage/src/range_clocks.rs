@@ -21,6 +21,14 @@ fn is_range_end(ranges: &StreamRanges, (branch, sequence): (Branch, u64)) -> boo
         .any(|range| [range.sequences.first, range.sequences.last].contains(&sequence))
 }
 
+fn is_hole_ascending<'a>(
+    (branch, before, after): (Branch, SequenceRange, SequenceRange),
+    mut find_clock: impl FnMut((Branch, u64)) -> Option<&'a ClockReading>,
+) -> bool {
+    let clocks = find_clock((branch, before.last)).zip(find_clock((branch, after.first)));
+    clocks.is_some_and(|(before, after)| can_precede(before, after))
+}
+
 /// The clocks of the first and the last entry of each durable range of one stream.
 #[derive(Default)]
 pub(crate) struct RangeClocks {
@@ -59,12 +67,17 @@ impl RangeClocks {
 
     /// Whether the clocks are known to ascend across every hole of `ranges`.
     pub fn is_ascending(&self, ranges: &StreamRanges) -> bool {
-        iter_holes(ranges).all(|hole| self.is_ascending_across(hole))
+        // Every read calls this. The holes of one layer come in the order of the clocks, so they need no search.
+        let mut cursor = self.clocks.iter().peekable();
+        let mut find_clock = |key: (Branch, u64)| {
+            while cursor.next_if(|(other, _)| **other < key).is_some() {}
+            cursor.peek().filter(|(other, _)| **other == key).map(|(_, clock)| *clock).or_else(|| self.clocks.get(&key))
+        };
+        iter_holes(ranges).all(|hole| is_hole_ascending(hole, &mut find_clock))
     }
 
-    pub(crate) fn is_ascending_across(&self, (branch, before, after): (Branch, SequenceRange, SequenceRange)) -> bool {
-        let clocks = self.clocks.get(&(branch, before.last)).zip(self.clocks.get(&(branch, after.first)));
-        clocks.is_some_and(|(before, after)| can_precede(before, after))
+    pub(crate) fn is_ascending_across(&self, hole: (Branch, SequenceRange, SequenceRange)) -> bool {
+        is_hole_ascending(hole, |key| self.clocks.get(&key))
     }
 
     /// Returns the entries beside a hole of `ranges` whose clocks only an index has.

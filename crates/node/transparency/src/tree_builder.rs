@@ -340,6 +340,8 @@ async fn read_leaves(
 ) -> Result<StreamProgress, StoreError> {
     let (mut summaries, mut next_sequence) = (Vec::new(), None);
     for &range in sequences.get_ranges() {
+        // A read of recent metadata never waits, and thousands of them would hold a thread that serves requests.
+        tokio::task::coop::consume_budget().await;
         next_sequence = Some(range.first);
         while let Some(first) = next_sequence.filter(|_| summaries.len() < MAX_RECORDS_PER_STREAM) {
             let unread = SequenceRange::new(first, range.last);

@@ -1,0 +1,14 @@
+# Logging a chain with thousands of holes held a node's threads
+
+**Found by.** `exports_a_chain_with_thousands_of_holes`, on a loaded machine.
+
+**Symptom.** While three nodes logged 6,000 runs, none answered a health check for 5 s.
+
+**Cause.** The log reads the metadata of each run, and each read checked the clocks across every hole with two searches of a B-tree.
+Recent metadata is in memory, so the loop never yielded its thread.
+
+**Fix.** The check walks the holes and the clocks together, and the loop yields. The work is still quadratic in the number of holes.
+
+**Cost.** None. In one run each, the test's processes took 79 s of user time before, under `perf`, and 17 s afterwards.
+
+**Test.** No test measures speed. The tests of forks across a hole cover the check.
