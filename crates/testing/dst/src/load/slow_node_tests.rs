@@ -38,6 +38,9 @@ const LARGE_WINDOW: std::ops::RangeInclusive<i64> =
     START_TIME + NANOSECONDS_PER_SECOND..=START_TIME + 5 * NANOSECONDS_PER_SECOND;
 const BURST: std::ops::RangeInclusive<i64> =
     START_TIME + 2 * NANOSECONDS_PER_SECOND..=START_TIME + 7 * NANOSECONDS_PER_SECOND / 2;
+/// An answer has parts only if over 20,000 entries lie inside the records at its margins. Their size follows the
+/// schedule, so the tests that require parts have twice as many entries as that.
+const LONG_BURST: std::ops::RangeInclusive<i64> = *BURST.start()..=*BURST.start() + 9 * NANOSECONDS_PER_SECOND / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Slowness {
@@ -122,10 +125,10 @@ async fn run_load(
     }
 }
 
-async fn start_load(simulation: &mut Simulation) -> Load {
+async fn start_load(simulation: &mut Simulation, burst: std::ops::RangeInclusive<i64>) -> Load {
     assert_eq!(simulation.world.servers.len(), 6);
     let load = Load::draw(&simulation.world, std::iter::empty(), &mut simulation.random);
-    let mut load = Load { fault_probability: 0.0, question_probability: 0.0, burst: Some(BURST), ..load };
+    let mut load = Load { fault_probability: 0.0, question_probability: 0.0, burst: Some(burst), ..load };
     run_load(simulation, &mut load, WARM_UP_DURATION).await;
     load
 }
@@ -133,7 +136,7 @@ async fn start_load(simulation: &mut Simulation) -> Load {
 /// Asserts that `percent` of the requests end within `limit`.
 fn check_latencies(slowness: Slowness, percent: usize, limit: Duration) {
     let outcome = run_schedule(SEED, Variant::default(), Setup::default(), async move |simulation| {
-        let mut load = start_load(simulation).await;
+        let mut load = start_load(simulation, BURST).await;
         for slowness in [None, Some(slowness)] {
             let latencies = measure_latencies(simulation, &mut load, slowness).await;
             let get_percentile = |percent: usize| latencies[(latencies.len() - 1) * percent / 100];
@@ -179,7 +182,7 @@ async fn list_part_urls(investigator: &Investigator, host: usize) -> Vec<String>
 #[test]
 fn replica_with_a_slow_disk_gets_no_part() {
     let outcome = run_schedule(SEED, Variant::default(), Setup::default(), async |simulation| {
-        let mut load = start_load(simulation).await;
+        let mut load = start_load(simulation, LONG_BURST).await;
         let nodes = Vec::from_iter(simulation.world.servers.iter().map(|server| server.get_node().unwrap()));
         let state = nodes[0].control.get_state();
         let get_url = |host: usize| format!("https://{}", state.nodes.get(nodes[host].id).unwrap().api_address);
@@ -202,7 +205,7 @@ fn replica_with_a_slow_disk_gets_no_part() {
 #[test]
 fn node_with_a_slow_disk_names_an_import_that_it_has_yet_to_apply() {
     let outcome = run_schedule(SEED, Variant::default(), Setup::default(), async |simulation| {
-        start_load(simulation).await;
+        start_load(simulation, BURST).await;
         let Simulation { world, investigator, .. } = simulation;
         let nodes = Vec::from_iter(world.servers.iter().map(|server| server.get_node().unwrap()));
         let leader = nodes.iter().find(|node| node.control.is_leader()).unwrap();
@@ -237,7 +240,7 @@ fn node_with_a_slow_disk_names_an_import_that_it_has_yet_to_apply() {
 #[test]
 fn only_a_distant_client_opens_connections_beside_the_plan_of_a_large_answer() {
     let outcome = run_schedule(SEED, Variant::default(), Setup::default(), async |simulation| {
-        start_load(simulation).await;
+        start_load(simulation, LONG_BURST).await;
         tokio::time::sleep(Duration::from_secs(60)).await;
         let long_window = *BURST.start()..=START_TIME + 62 * NANOSECONDS_PER_SECOND;
         for route in [Route::ExportInParts, Route::QueryInParts] {
