@@ -22,6 +22,7 @@ mod import;
 mod listener;
 mod log;
 pub mod lookup;
+mod minority;
 mod nodes;
 mod oidc;
 mod openapi;
@@ -133,6 +134,7 @@ pub fn build_router(node: Arc<Node>) -> Router {
         .merge(build_public_routes())
         .merge(cbb_workbench::build_page_routes())
         .layer(middleware::from_fn(state::mark_cached_response))
+        .layer(middleware::map_response_with_state(state.clone(), minority::mark_minority_response))
         .layer(DefaultBodyLimit::max(request_bytes))
         .layer(RequestBodyTimeoutLayer::new(BODY_TIMEOUT))
         .layer(CatchPanicLayer::custom(|_| {

@@ -39,6 +39,20 @@ impl Default for CreationTime {
 }
 
 impl RecoveryProgress {
+    fn mark_joined_shards(&mut self, state: &ControlState, node: NodeId) {
+        for shard in state.shards.iter_node(node) {
+            let is_new = !shard.previous.iter().flatten().chain(&shard.copied_by).any(|other| *other == node);
+            // A remaining replica looks new too if the others report their copies first. A version for `shard` would end
+            // the recovery that the shards which were split from it have inherited.
+            if is_new
+                && self.confirmed_version.is_some_and(|version| version < shard.epoch)
+                && !self.is_recovered(state, shard)
+            {
+                self.shards.entry(shard.id).or_default().get_or_insert(state.version);
+            }
+        }
+    }
+
     /// A shard that was split off inherits the recovery that its parent had at the time of the split.
     fn is_recovered<'a>(&self, state: &'a ControlState, mut shard: &'a Shard) -> bool {
         let mut split_version = u64::MAX;
@@ -95,12 +109,7 @@ impl RecoveryState {
         let mut progress = self.progress.write();
         // Under the lock, the state is not older than that of any `forget_shard`.
         let state = self.node.control.get_state();
-        for shard in state.shards.iter_node(self.node.id) {
-            let is_new = !shard.previous.iter().flatten().chain(&shard.copied_by).any(|node| *node == self.node.id);
-            if is_new && progress.confirmed_version.is_some_and(|version| version < shard.epoch) {
-                progress.shards.entry(shard.id).or_default().get_or_insert(state.version);
-            }
-        }
+        progress.mark_joined_shards(&state, self.node.id);
         state
     }
 
@@ -178,5 +187,46 @@ impl RecoveryState {
             update(&mut progress);
         }
         is_current
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_control_state::{Command, DEFAULT_ROBOT_LOAD, Enrollment, Fleet, NewNode, NewSite, Outcome};
+    use cbb_format::{FleetId, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn remaining_replica_stays_recovered_for_a_split_shard_if_the_others_report_their_copies_first() {
+        let mut state = ControlState::new(Fleet { name: "fleet".into(), id: FleetId([0; _]), secret_seed: [0; 32] });
+        let derive_key = |index| SigningKey::from_seed([index; 32]).get_public_key();
+        for index in 1..=4 {
+            let (name, public_key, labels) = (format!("node-{index}"), derive_key(index), Default::default());
+            let (address, api_address, failure_domain) = (name.clone(), name.clone(), name.clone());
+            let node = NewNode { name, address, api_address, public_key, failure_domain, labels, time: 0 };
+            state.apply(Command::AddNode(node)).unwrap();
+        }
+        let mut progress = RecoveryProgress { confirmed_version: Some(state.version), ..RecoveryProgress::default() };
+        let Ok(Outcome::Site(site)) = state.apply(Command::CreateSite(NewSite::new("plant"))) else { panic!() };
+        for index in [10, 11] {
+            let (name, public_key, load) = (format!("robot-{index}"), derive_key(index), DEFAULT_ROBOT_LOAD);
+            state
+                .apply(Command::EnrollRobot(Enrollment { name, site, public_key, chain: None, time: 0, load }))
+                .unwrap();
+        }
+        let Shard { id: shard, epoch, replicas: [remaining, other, failed], .. } =
+            **state.shards.iter().next().unwrap();
+        let Ok(Outcome::Shard(child)) = state.apply(Command::SplitShard { shard }) else { panic!() };
+        let spare = (1..=4).map(NodeId).find(|node| ![remaining, other, failed].contains(node)).unwrap();
+        let replicas = [remaining, other, spare];
+        state.apply(Command::SetShardReplicas { shard, expected_epoch: epoch, replicas }).unwrap();
+        let epoch = state.version;
+        for node in [other, spare] {
+            state.apply(Command::ShardCopied { shard, epoch, node }).unwrap();
+        }
+
+        progress.mark_joined_shards(&state, remaining);
+        assert!([shard, child].iter().all(|id| progress.is_recovered(&state, state.shards.get(*id).unwrap())));
     }
 }

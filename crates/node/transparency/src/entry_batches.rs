@@ -1,6 +1,6 @@
 //! Reads the log's entries with their leaves and rosters, for a witness.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use cbb_format::{ShardId, SiteId};
 use cbb_merkle::reading::{DatedLeaf, EntryBatch};
 use cbb_merkle::{Extension, Hash, LogEntry, ShardRoot};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::LogError;
@@ -46,7 +47,6 @@ impl BatchBuilder {
         if !matches!(error, LogError::Lost { .. } | LogError::Corrupt(_)) {
             let shard = if let LogError::Unavailable { address, .. } = error { Some(address.shard) } else { None };
             let now = Instant::now();
-            self.failures.retain(|_, (_, latest)| now < *latest + UNAVAILABLE_TIMEOUT);
             let (since, latest) = self.failures.entry(shard).or_insert((now, now));
             *latest = now;
             if now < *since + UNAVAILABLE_TIMEOUT {
@@ -57,9 +57,25 @@ impl BatchBuilder {
         Ok(None)
     }
 
+    /// Forgets the shards that have not failed lately. Only the time between attempts counts, since one can take any time.
+    fn start_attempt(&mut self) {
+        let now = Instant::now();
+        self.failures.retain(|_, (_, latest)| now < *latest + UNAVAILABLE_TIMEOUT);
+    }
+
     /// Returns entries from `first_index` on, or from a later round if that one is unreadable. The batch is empty
     /// if no round of `state` is readable from there on.
     pub async fn build_batch(
+        &mut self,
+        log_service: &LogService,
+        state: &Arc<ControlState>,
+        first_index: u64,
+    ) -> Result<EntryBatch, LogError> {
+        self.start_attempt();
+        self.read_batch(log_service, state, first_index).await
+    }
+
+    async fn read_batch(
         &mut self,
         log_service: &LogService,
         state: &Arc<ControlState>,
@@ -115,7 +131,7 @@ impl BatchBuilder {
             proof = reader.prove_consistency(index - 1, size).await;
         }
         let Some(proof) = self.skip_unreadable(proof)? else {
-            return Box::pin(self.build_batch(log_service, state, index)).await;
+            return Box::pin(self.read_batch(log_service, state, index)).await;
         };
         batch.proof = proof;
         self.add_leaves(log_service, state, &mut batch).await?;
@@ -128,10 +144,22 @@ impl BatchBuilder {
         state: &ControlState,
         batch: &mut EntryBatch,
     ) -> Result<(), LogError> {
+        // Each read of an unavailable shard would wait for its own timeouts. The first failure stands for the others.
+        let failed_shards = &Mutex::new(BTreeSet::new());
+        let read_unless_failed = move |index, root: ShardRoot| async move {
+            if failed_shards.lock().contains(&root.shard) {
+                return Ok(Vec::new());
+            }
+            let result = read_leaves(log_service, state, index, root).await;
+            if matches!(result, Err(LogError::Unavailable { .. })) {
+                failed_shards.lock().insert(root.shard);
+            }
+            result
+        };
         let (mut reads, mut outputs) = (Vec::new(), Vec::new());
         for (index, (entry, leaves)) in (batch.start.get_size()..).zip(&mut batch.entries) {
             if let LogEntry::ShardRoot(root) = entry {
-                reads.push(read_leaves(log_service, state, index, *root));
+                reads.push(read_unless_failed(index, *root));
                 outputs.push(leaves);
             }
         }
@@ -161,4 +189,28 @@ async fn read_leaves(
     let beacon_times_s = tree.beacon_times_s.iter().copied().chain(std::iter::repeat(0));
     let leaves = tree.streams.iter().flat_map(StreamLeaves::iter_leaves).zip(beacon_times_s);
     Ok(leaves.map(|(leaf, beacon_time_s)| DatedLeaf { leaf, beacon_time_s }).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_control_state::RecordAddress;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn skips_a_shard_whose_failing_attempts_outlast_the_timeout() {
+        let mut builder = BatchBuilder::default();
+        let mut is_skipped_after = async |pause: Duration| {
+            tokio::time::sleep(pause).await;
+            builder.start_attempt();
+            tokio::time::sleep(2 * UNAVAILABLE_TIMEOUT).await;
+            let address = RecordAddress { shard: ShardId(1), chain: Default::default(), sequence: 0 };
+            builder
+                .skip_unreadable::<()>(Err(LogError::Unavailable { address, cause: String::new(), is_damaged: false }))
+                .is_ok()
+        };
+        assert!(!is_skipped_after(Duration::ZERO).await);
+        assert!(is_skipped_after(Duration::from_secs(1)).await);
+        assert!(!is_skipped_after(UNAVAILABLE_TIMEOUT).await);
+    }
 }

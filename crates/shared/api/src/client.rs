@@ -23,7 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use crate::degradation::Degradation;
+use crate::degradation::{Degradation, MINORITY_HEADER};
 use crate::endpoint::{Endpoint, Transport};
 use crate::error::describe_root_cause;
 use crate::gaps::UnarchivedChange;
@@ -38,6 +38,10 @@ const SOLE_ENDPOINT_ATTEMPT_COUNT: usize = 3;
 const SOLE_ENDPOINT_STALL_COUNT: usize = 8;
 /// The endpoints that get a request without a health check first: as many as a shard has replicas.
 const UNCHECKED_ENDPOINT_COUNT: usize = 3;
+/// The nodes that give a degraded response before the best one is returned. A node without a majority does not count.
+const MAX_DEGRADED_RESPONSES: usize = 2;
+/// The most nodes without a majority that get a request. Without a leader, every node is one.
+const MAX_MINORITY_RESPONSES: usize = 16;
 /// The most connections that one response makes the client open in advance.
 const MAX_HINTED_CONNECTIONS: usize = 96;
 /// How long nodes that answer `unavailable` are retried; covers a leader election.
@@ -309,7 +313,7 @@ impl Client {
         let mut attempts = FuturesUnordered::new();
         let (mut failures, mut attempt_count) = (Vec::new(), 0);
         let mut unavailable_error = None;
-        let mut first_result = None;
+        let (mut best_result, mut degraded_count, mut minority_count) = (None, 0, 0);
         loop {
             // The last of these attempts is on a node that has answered a health check.
             let can_hedge = request.can_hedge() && attempts.len() <= UNCHECKED_ENDPOINT_COUNT;
@@ -334,7 +338,11 @@ impl Client {
                 Some(finished) = attempts.next() => Some(finished),
                 Some(index) = choose_next, if !is_overloaded => {
                     let timer = stall_timer.insert(Arc::default()).clone();
-                    attempts.push(async move { (index, self.try_endpoint(index, request, &timer).await) });
+                    attempts.push(async move {
+                        let mut is_in_minority = false;
+                        let result = self.try_endpoint(index, request, &timer, &mut is_in_minority).await;
+                        (index, result, is_in_minority)
+                    });
                     attempt_count += 1;
                     continue;
                 }
@@ -344,14 +352,14 @@ impl Client {
             match finished {
                 None => {
                     // A node that is cut off is also idle, so its answer must not win by the others' overload.
-                    return first_result
+                    return best_result
                         .filter(|_| !is_overloaded)
                         .unwrap_or(Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })));
                 }
-                Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
+                Some((_, Err(ApiError::Unreachable { failures: causes }), _)) => {
                     failures.extend(causes);
                 }
-                Some((index, Err(error))) if is_unavailable(&error) => {
+                Some((index, Err(error), _)) if is_unavailable(&error) => {
                     if error.get_retry_delay().is_some() {
                         // The limit can be that node's own, so the next round starts at any other node.
                         let next_index = index + 1 + self.draw_below(self.endpoints.len() - 1);
@@ -360,13 +368,16 @@ impl Client {
                     unavailable_error =
                         unavailable_error.into_iter().chain([error]).max_by_key(ApiError::get_retry_delay);
                 }
-                Some((index, result)) => {
+                Some((index, result, is_in_minority)) => {
                     self.preferred_index.store(index, Ordering::Relaxed);
-                    match (get_degradation(&result), first_result.take()) {
-                        (None, _) => return result,
-                        // The node itself may be the faulty one, so one other node gets the request.
-                        (Some(_), None) => first_result = Some(result),
-                        (Some(_), Some(first)) => return std::cmp::max_by_key(first, result, get_degradation),
+                    if get_degradation(&result).is_none() {
+                        return result;
+                    }
+                    // The node itself may be the faulty one, so another node gets the request.
+                    *(if is_in_minority { &mut minority_count } else { &mut degraded_count }) += 1;
+                    best_result = best_result.into_iter().chain([result]).max_by_key(get_degradation);
+                    if degraded_count >= MAX_DEGRADED_RESPONSES || minority_count >= MAX_MINORITY_RESPONSES {
+                        return best_result.expect("this response is a result");
                     }
                 }
             }
@@ -383,7 +394,14 @@ impl Client {
         }
     }
 
-    async fn try_endpoint(&self, index: usize, request: &Request, timer: &StallTimer) -> Result<Response, ApiError> {
+    /// Sets `is_in_minority` if the response has [`MINORITY_HEADER`].
+    async fn try_endpoint(
+        &self,
+        index: usize,
+        request: &Request,
+        timer: &StallTimer,
+        is_in_minority: &mut bool,
+    ) -> Result<Response, ApiError> {
         let endpoint = self.endpoints[index].clone();
         let unreachable =
             |cause: String| ApiError::Unreachable { failures: vec![format!("{}: {cause}", endpoint.base_url)] };
@@ -408,6 +426,7 @@ impl Client {
         };
         self.open_hinted_connections(&inner);
         let (status, mut response) = Response::receive(inner, endpoint.clone(), timer).await.map_err(unreachable)?;
+        *is_in_minority = response.headers().contains_key(MINORITY_HEADER);
         if status.is_success() {
             return Ok(response);
         }
@@ -498,6 +517,29 @@ mod tests {
         assert!(requests.windows(2).all(|pair| pair[0].0 != pair[1].0), "{requests:?}");
         let delays = std::collections::BTreeSet::from_iter(requests.windows(2).map(|pair| pair[1].1 - pair[0].1));
         assert!(delays.len() > 5 && delays.iter().all(|delay| delay.as_secs() == 2), "{delays:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn passes_the_nodes_of_a_minority_and_stops_at_the_second_other_degraded_response() {
+        for (is_minority, degraded_count, expected_count, is_complete) in
+            [(true, 5, 6, true), (false, 5, 2, false), (true, 50, MAX_MINORITY_RESPONSES, false)]
+        {
+            let request_count = Arc::new(AtomicUsize::new(0));
+            let counter = request_count.clone();
+            let client = create_client(Arc::new(move |request| {
+                let mut response = http::Response::builder();
+                if request.url().path() == "/v1/sites" && counter.fetch_add(1, Ordering::Relaxed) < degraded_count {
+                    let minority = is_minority.then(|| (MINORITY_HEADER, "1".to_owned()));
+                    for (name, value) in Degradation::default().to_headers().into_iter().chain(minority) {
+                        response = response.header(name, value);
+                    }
+                }
+                Box::pin(std::future::ready(Ok(response.body("").unwrap().into())))
+            }));
+            let result = client.send_request(&Request::get("/v1/sites")).await;
+            let actual = (request_count.load(Ordering::Relaxed), get_degradation(&result).is_none());
+            assert_eq!(actual, (expected_count, is_complete));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,6 +4,8 @@ use reqwest::header::HeaderMap;
 
 const CAUSE_HEADER: &str = "cbb-degraded";
 const VERSION_HEADER: &str = "cbb-registry-version";
+/// Marks a degraded response or a status 404 of a node that reaches no majority of the voters.
+pub const MINORITY_HEADER: &str = "cbb-minority";
 
 /// What a degraded response rests on. Of two responses, the greater is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
