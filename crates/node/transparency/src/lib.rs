@@ -19,6 +19,7 @@ mod http_client;
 mod inbox;
 mod log_reader;
 mod log_service;
+mod log_shards;
 mod logged_ranges;
 mod outages;
 mod prover;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::LogError;
 use crate::log_service::LogService;
+use crate::log_shards::list_log_shards;
 use crate::record_format::{Record, RecordBody};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -162,12 +163,13 @@ impl LogService {
         entry.map_err(|error| LogError::Corrupt(format!("the entry at {address:?}: {error}")))
     }
 
-    /// Returns the shard for the log's own records. The first choice is a shard of this node, and each increase of
-    /// `failure_count` selects the next shard. Returns `None` until a robot is enrolled.
+    /// Returns the shard for the log's own records. Each increase of `failure_count` selects the next of
+    /// [`list_log_shards`]. Returns `None` until a robot is enrolled.
     pub fn choose_log_shard(&self, failure_count: usize) -> Option<ShardId> {
-        let state = self.control.get_state();
-        let shards = state.shards.iter_node(self.mesh.get_node_id()).chain(state.shards.iter());
-        shards.map(|shard| shard.id).nth(failure_count % state.shards.iter().len().max(1))
+        let (control, voters) = (&self.control, Vec::from_iter(self.control.get_status().voters));
+        let can_write = |node| control.is_node_live(node) && !control.is_node_unwritable(node);
+        let shards = list_log_shards(&control.get_state(), self.mesh.get_node_id(), &voters, can_write);
+        shards.get(failure_count % shards.len().max(1)).copied()
     }
 
     /// Reads a record from the cache, or from the first replica that has it.
