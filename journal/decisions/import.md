@@ -110,3 +110,22 @@ redoes only the transfer of the state and the comparisons.
 One run had three nodes of a debug build on a shared, loaded machine, with the default limits, 6,197 robots and 200,000 findings, all in
 the lost period. The import was killed at 109,592 findings, and again during the records. The gap was open after both. The third attempt
 took 14 s, saved 92,817 entries and skipped 355,637. The other two disks took 8 s and 4 s. All 54,479 events of the 6,000 simulated robots were counted again.
+
+## A merge needs to know who changed a setting
+
+**Problem.** Two states that differ in a witness or a time zone do not show which history has changed it, so the merge ignored such values.
+
+| Option | Why not, or why |
+|---|---|
+| The imported value always wins | It undoes what the operator did after the rollback, and the result depends on the order of the disks |
+| A three-way merge with the state at the fork | No disk has that state |
+| Replaying the other history's Raft log | Snapshots have replaced most of it, and its commands name ids that differ here |
+| The later wall time wins | Most commands have no time, and a time cannot tell a conflict, in which a removal must win, from a sequence |
+| A stamp with the era and version of the last change (chosen) | The lineage then says whether either history had seen the other's change. Only this option was built |
+
+A merged value keeps the stamp of its origin. With a local stamp, a later disk of the same history would look like a conflict.
+A value that no command has changed since the upgrade has no stamp. If two such values differ, that of the lost history wins.
+
+Released holds and shorter rules have no stamps, on purpose. An operator who finds a hold in force after a rollback does not repeat it, so a
+merged release could delete what that operator relies on. A merged removal does not change the node's status at once: with three nodes, a
+draining one would stop every enrolment, and a removed one would take a copy of each shard with it.

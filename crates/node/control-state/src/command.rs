@@ -5,6 +5,7 @@
 
 pub(crate) mod imported_logs;
 pub(crate) mod imports;
+pub(crate) mod setting_stamps;
 pub(crate) mod transparency;
 use cbb_format::{ChainId, Finding, FindingId, KeyId, NodeId, PublicKey, RobotId, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
@@ -238,6 +239,7 @@ impl Command {
     pub fn is_witnessed(&self) -> bool {
         match self {
             Self::Atomic(commands) => commands.iter().any(Self::is_witnessed),
+            Self::Transparency(TransparencyCommand::Configure(_)) => true,
             Self::Hold(_) | Self::Trigger(crate::TriggerCommand::Create(_)) => true,
             Self::Case(command) => command.changes_hold(),
             Self::Retention(command) => !matches!(command, RetentionCommand::RecordExpiry(_)),

@@ -1,4 +1,4 @@
-//! Merges the cases and triggers that only another history has, or only a manifest in a store.
+//! Merges the cases that only another history has, or only a manifest in a store.
 
 use std::sync::Arc;
 
@@ -6,8 +6,7 @@ use cbb_format::SiteId;
 
 use crate::names::format_recorder_name;
 use crate::{
-    Case, CaseCommand, CaseMatch, Command, CommandError, ControlState, HoldSelection, MAX_LISTED_MATCHES,
-    MAX_PIN_COUNT, Trigger, TriggerCommand,
+    Case, CaseCommand, CaseMatch, Command, CommandError, ControlState, HoldSelection, MAX_LISTED_MATCHES, MAX_PIN_COUNT,
 };
 
 /// The site of a case whose site the registry lacks.
@@ -86,13 +85,9 @@ impl ControlState {
         Ok(())
     }
 
-    /// Returns the commands that add the open cases of `superseded` and, if it `is_later`, its triggers.
-    pub(crate) fn list_case_commands(&self, superseded: &Self, is_later: bool) -> Vec<Command> {
+    /// Returns the commands that add the open cases of `superseded`.
+    pub(crate) fn list_case_commands(&self, superseded: &Self) -> Vec<Command> {
         let cases = superseded.cases.iter().filter(|case| case.is_open());
-        let triggers =
-            superseded.triggers.iter().filter(|trigger| is_later && self.triggers.get(&trigger.name).is_none());
-        let create_trigger =
-            |trigger: &Arc<Trigger>| Command::Trigger(TriggerCommand::Create(Box::new(Trigger::clone(trigger))));
-        cases.filter_map(|case| self.create_case_import_command(case)).chain(triggers.map(create_trigger)).collect()
+        cases.filter_map(|case| self.create_case_import_command(case)).collect()
     }
 }

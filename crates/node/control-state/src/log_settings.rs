@@ -117,6 +117,48 @@ impl LogSettings {
         }
     }
 
+    /// Returns the changes that add the keys, retirements and timestamp authorities which only `other` has.
+    pub(crate) fn list_merge_changes(&self, other: &Self) -> Vec<LogSettingsChange> {
+        // The three fields without a name are settings, which `list_setting_commands` merges.
+        let Self { keys, timestamp_authorities, witnesses: _, witness_threshold: _, timestamp_service: _ } = other;
+        let describe = |keys: &[LogKey]| Vec::from_iter(keys.iter().map(|key| (key.recorder_key, key.is_active())));
+        let has_new_keys = describe(&self.merge_keys(keys)) != describe(&self.keys);
+        let authorities =
+            timestamp_authorities.iter().filter(|authority| !self.timestamp_authorities.contains(authority));
+        let key_change = has_new_keys.then(|| LogSettingsChange::MergeKeys(keys.clone()));
+        key_change.into_iter().chain(authorities.cloned().map(LogSettingsChange::AddTimestampAuthority)).collect()
+    }
+
+    /// Returns the union of these keys and `other_keys`, in which a key that either list has retired is retired.
+    ///
+    /// A restore retires every key and starts a new origin. So a list with another origin only adds retired keys.
+    fn merge_keys(&self, other_keys: &[LogKey]) -> Vec<LogKey> {
+        let is_same_origin = other_keys.last().is_some_and(|key| key.verifier_key.name() == self.get_origin());
+        // A key that only this history has was probably added after those that only the other history has.
+        let (mut keys, mut next_index) = (self.keys.clone(), 0);
+        for other in other_keys {
+            match keys.iter().position(|key| key.verifier_key == other.verifier_key) {
+                Some(index) => {
+                    keys[index].seed.take_if(|_| is_same_origin && !other.is_active());
+                    next_index = next_index.max(index + 1);
+                }
+                None => {
+                    keys.insert(next_index, LogKey { seed: other.seed.filter(|_| is_same_origin), ..other.clone() });
+                    next_index += 1;
+                }
+            }
+        }
+        // If each history has retired the other's last key, the log still needs one.
+        if !keys.iter().any(LogKey::is_active)
+            && let Some(newest) = self.keys.last()
+        {
+            keys.retain(|key| key.verifier_key != newest.verifier_key);
+            keys.push(newest.clone());
+        }
+        keys.sort_by_key(LogKey::is_active);
+        keys
+    }
+
     /// Applies `change`, and returns its description for the log, without any secret.
     pub(crate) fn apply(&mut self, change: LogSettingsChange) -> Result<String, CommandError> {
         let description = match change {
@@ -140,6 +182,24 @@ impl LogSettings {
                 if self.keys.iter().all(|key| key.verifier_key != verifier_key) {
                     let index = self.keys.iter().take_while(|key| !key.is_active()).count();
                     self.keys.insert(index, LogKey { verifier_key, recorder_key, seed: None });
+                }
+                description
+            }
+            LogSettingsChange::MergeKeys(keys) => {
+                self.keys = self.merge_keys(&keys);
+                let describe = |key: &LogKey| {
+                    let status = if key.is_active() { "active" } else { "retired" };
+                    format!("{status} log key {} and recorder key {}", key.verifier_key, key.recorder_key)
+                };
+                format!(
+                    "merged another history's log keys into: {}",
+                    Vec::from_iter(self.keys.iter().map(describe)).join(", ")
+                )
+            }
+            LogSettingsChange::AddTimestampAuthority(authority) => {
+                let description = format!("recovered timestamp authority {}", authority.get_subject());
+                if !self.timestamp_authorities.contains(&authority) {
+                    self.timestamp_authorities.push(authority);
                 }
                 description
             }
@@ -202,9 +262,13 @@ pub enum LogSettingsChange {
     },
     SetWitnessThreshold(usize),
     SetTimestampService(Option<TimestampService>),
-    /// Lists the public keys with which the cluster signed before a restore. Idempotent.
+    /// Lists the public keys with which the cluster signed before a restore. Only earlier releases propose it.
     AddRetiredKey {
         verifier_key: VerifierKey,
         recorder_key: PublicKey,
     },
+    /// Adds the keys of another history, and repeats its retirements. Idempotent.
+    MergeKeys(Vec<LogKey>),
+    /// Lists an authority that another history has used. Idempotent.
+    AddTimestampAuthority(TimestampAuthority),
 }

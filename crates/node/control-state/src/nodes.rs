@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::sites::validate_labels;
 use crate::{CommandError, Labels, Site, validate_name};
 
+/// The user name under which a merge of another history changes the status of a node.
+pub const MERGE_ACTOR: &str = "cbb.import";
+
 /// The role of a node in placement and in quorums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

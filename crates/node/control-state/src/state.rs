@@ -129,6 +129,12 @@ pub struct ControlState {
     /// The furthest salvage of each chain. A history that lacks one only keeps more for its holds.
     #[serde(default, deserialize_with = "crate::index::deserialize_map")]
     pub salvaged_ends: imbl::OrdMap<cbb_format::ChainId, crate::SalvagedEnd>,
+    /// The last change of each setting.
+    #[serde(default, deserialize_with = "crate::index::deserialize_map")]
+    pub(crate) setting_stamps: crate::command::setting_stamps::SettingStamps,
+    /// The members that another history has removed. They are removed here too once their shards have moved.
+    #[serde(default)]
+    pub(crate) merged_removals: imbl::OrdSet<NodeId>,
 }
 
 impl ControlState {
@@ -167,6 +173,8 @@ impl ControlState {
             tables: Default::default(),
             revocation_heads: Default::default(),
             replica_groups: Default::default(),
+            setting_stamps: Default::default(),
+            merged_removals: Default::default(),
         };
         state.start_log_origin();
         state
@@ -195,6 +203,7 @@ impl ControlState {
     fn dispatch(&mut self, command: Command) -> Result<Outcome, CommandError> {
         self.state_archive.admit_command(&command, self.version)?;
         self.record_command(&command);
+        self.stamp_settings(&command);
         if command.changes_registry() {
             self.registry_version = self.version;
         }

@@ -1,24 +1,23 @@
 //! Carries over what only a state of another history has: one that a restore has superseded, or that of an imported disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_format::{Finding, NodeId, RobotId, SiteId};
 
 use crate::names::format_recorder_name;
 use crate::{
-    AccessCommand, AccessToken, Command, ControlState, FindingRecord, Hold, HoldCommand, HoldSelection, ImportCommand,
-    ImportedRobot, LogKey, LogSettingsChange, NewSite, Node, NodeStatus, NodeUpdate, REPLICA_COUNT, ReplicaSet,
-    Restoration, RetentionCommand, Robot, Shard, ShardRecovery, Site, SiteInterval, SiteUpdate, TransparencyCommand,
+    Command, ControlState, FindingRecord, Hold, HoldCommand, HoldSelection, ImportCommand, ImportedRobot,
+    MAX_ZONES_PER_SITE, NewSite, Node, NodeStatus, REPLICA_COUNT, ReplicaSet, Restoration, RetentionCommand, Robot,
+    Shard, ShardRecovery, Site, SiteInterval, SiteUpdate, TableCommand, TransparencyCommand,
 };
 
 /// How often [`ControlState::list_recovery_commands`] is applied: robots need their sites, and findings their robots.
 pub const RECOVERY_PASS_COUNT: usize = 3;
 
 impl ControlState {
-    /// Returns the commands that add the sites, shards, robots, findings, holds, cases, expiries, node labels, keys, revocations and
-    /// authorities which only `superseded` has, and that extend the retention rules and clock error bounds to its own. They
-    /// undo no later change but a shorter rule or bound, so `superseded` may be of any age. One that conflicts with such a change fails.
+    /// Returns the commands that put the acts of `superseded` in force here. They undo no later change but a shorter
+    /// retention rule or clock error bound, so `superseded` may be of any age. One that conflicts with such a change fails.
     pub fn list_recovery_commands(&self, superseded: &Self) -> Vec<Command> {
         self.list_merge_commands(superseded, true)
     }
@@ -33,33 +32,76 @@ impl ControlState {
     }
 
     fn list_merge_commands(&self, superseded: &Self, recovers_shards: bool) -> Vec<Command> {
+        // The pattern has no `..`, so a new field does not compile until it has a rule.
+        let Self {
+            // Merged below.
+            sites,
+            robots,
+            nodes,
+            shards,
+            findings,
+            holds,
+            retention,
+            transparency,
+            tables,
+            service_changes,
+            // Merged by `list_lost_revocations` and `list_access_commands`.
+            revocation_heads: _,
+            access: _,
+            audit_periods: _,
+            // Merged by `list_setting_commands`, as are the overwritten parts of the fields above.
+            settings: _,
+            triggers: _,
+            setting_stamps: _,
+            merged_removals: _,
+            // Merged by the function of the same name, or with its robot.
+            fixed_locations: _,
+            site_retention: _,
+            cases: _,
+            erasures: _,
+            expiry_set: _,
+            // `list_expiry_commands` has the deferred expiries. Any other disk that an import awaited is imported itself.
+            imports: _,
+            // Merged by `create_merge_history_command`, after the records.
+            lineage: _,
+            state_archive: _,
+            // Without the end of a salvage, holds only keep more.
+            salvaged_ends: _,
+            // No shorter rule is merged, so none needs a grace period.
+            retention_grace: _,
+            // These identify one history, or are the progress of its own nodes.
+            version: _,
+            registry_version: _,
+            fleet: _,
+            restorations: _,
+            archive_id: _,
+            announced_moves: _,
+            replica_groups: _,
+        } = superseded;
         let mut commands = self.list_lost_revocations(superseded);
-        for LogKey { verifier_key, recorder_key, .. } in superseded.transparency.settings.keys.iter().cloned() {
-            if self.transparency.settings.keys.iter().all(|key| key.verifier_key != verifier_key) {
-                let change = LogSettingsChange::AddRetiredKey { verifier_key, recorder_key };
-                commands.push(Command::Transparency(TransparencyCommand::Configure(change)));
-            }
-        }
-        let nodes = superseded.nodes.iter().filter(|node| !self.nodes.list_missing_keys(node).is_empty());
+        let log_changes = self.transparency.settings.list_merge_changes(&transparency.settings).into_iter();
+        commands.extend(log_changes.map(|change| Command::Transparency(TransparencyCommand::Configure(change))));
+        let nodes = nodes.iter().filter(|node| !self.nodes.list_missing_keys(node).is_empty());
         commands.extend(nodes.map(|node| Command::RecoverNodeKeys(Box::new(Node::clone(node)))));
-        commands.extend(superseded.sites.iter().flat_map(|site| self.list_site_commands(site)));
-        let shards = superseded.shards.iter().filter(|_| recovers_shards);
+        commands.extend(sites.iter().flat_map(|site| self.list_site_commands(site)));
+        commands.extend(self.list_setting_commands(superseded));
+        let shards = shards.iter().filter(|_| recovers_shards);
         commands.extend(shards.filter_map(|old| self.create_robots_command(superseded, old)));
         let superseded_at = self.find_own_restoration(superseded).map(|restoration| restoration.time);
         let superseded_at = superseded_at.filter(|time| *time < i64::MAX).unwrap_or(i64::MIN);
         // Recorder robots and placeholders have no key.
-        commands.extend(superseded.robots.iter().filter(|old| !old.keys.is_empty()).filter_map(|old| {
+        commands.extend(robots.iter().filter(|old| !old.keys.is_empty()).filter_map(|old| {
             let robot = Robot { site_history: self.convert_site_history(superseded, old)?, ..Robot::clone(old) };
             self.create_robot_command(ImportedRobot { robot, superseded_at }, superseded.get_fixed_locations(old.id))
         }));
         commands.extend(
-            superseded.service_changes.iter().filter_map(|(&id, changes)| {
+            service_changes.iter().filter_map(|(&id, changes)| {
                 self.create_service_command(self.convert_robot_id(superseded, id)?, changes)
             }),
         );
         let convert_id =
             |id: Option<RobotId>| id.map_or(Some(None), |id| self.convert_robot_id(superseded, id).map(Some));
-        for FindingRecord { finding, annotations, .. } in superseded.findings.iter().map(Arc::as_ref) {
+        for FindingRecord { finding, annotations, .. } in findings.iter().map(Arc::as_ref) {
             if let Some((robot, other_robot)) = convert_id(finding.robot).zip(convert_id(finding.other_robot)) {
                 let finding = &Finding { robot, other_robot, ..finding.clone() };
                 let id = &finding.get_id();
@@ -72,28 +114,22 @@ impl ControlState {
             }
         }
         if self.precedes(superseded) {
-            commands.extend(superseded.sites.iter().filter_map(|site| self.create_clock_bound_command(site)));
-            commands.extend(superseded.nodes.iter_members().filter_map(|node| self.create_label_command(node)));
-            commands.extend(self.access.list_authority_commands(&superseded.access).into_iter().map(Command::Access));
+            commands.extend(sites.iter().filter_map(|site| self.create_clock_bound_command(site)));
         }
-        if self.precedes(superseded) || self.retention.change_count < superseded.retention.change_count {
-            let changes = self.retention.rules.list_extensions(&superseded.retention.rules).into_iter();
+        if self.precedes(superseded) || self.retention.change_count < retention.change_count {
+            let changes = self.retention.rules.list_extensions(&retention.rules).into_iter();
             commands.extend(changes.map(|change| Command::Retention(RetentionCommand::ChangeRules(change))));
             commands.extend(self.list_site_rule_extensions(superseded));
         }
-        commands.extend(superseded.access.tokens.values().filter_map(|token| self.create_token_command(token)));
-        commands.extend(superseded.holds.iter().filter_map(|hold| self.create_hold_command(superseded, hold)));
-        commands.extend(self.list_case_commands(superseded, self.precedes(superseded)));
+        commands.extend(self.list_access_commands(superseded));
+        commands.extend(holds.iter().filter_map(|hold| self.create_hold_command(superseded, hold)));
+        commands.extend(self.list_case_commands(superseded));
+        // The files of a table state the generation that their writer has reached.
+        let generations = self.tables.expiry_generation..tables.expiry_generation;
+        commands.extend(generations.map(|_| Command::Table(TableCommand::RequestExpiry)));
         commands.extend(self.list_expiry_commands(superseded));
         commands.extend(self.list_erasure_commands(superseded));
         commands
-    }
-
-    /// Returns the command that spends the token `old`, if this state still accepts it.
-    fn create_token_command(&self, old: &AccessToken) -> Option<Command> {
-        let (digest, public_key) = (old.digest, old.used_by.filter(|_| old.revoked_at.is_none())?);
-        self.access.tokens.get(&digest).filter(|known| known.revoked_at.is_none() && known.used_by.is_none())?;
-        Some(Command::Access(AccessCommand::UseToken { digest, public_key }))
     }
 
     /// Returns the command that adds `old`, under a derived name if another hold has taken its own.
@@ -141,7 +177,7 @@ impl ControlState {
     }
 
     /// Whether `superseded` has changes from after the version at which this state's history left its own.
-    fn precedes(&self, superseded: &Self) -> bool {
+    pub(crate) fn precedes(&self, superseded: &Self) -> bool {
         match superseded.lineage.has_eras() {
             true => !self.descends_from(&superseded.get_head()),
             false => {
@@ -200,14 +236,6 @@ impl ControlState {
         (site.clock_error_bound_ns < old.clock_error_bound_ns).then_some(Command::UpdateSite(update))
     }
 
-    /// Returns the command that adds the labels which only `old` has. The placement of a recovered site needs them.
-    fn create_label_command(&self, old: &Node) -> Option<Command> {
-        let node = self.nodes.get(old.id).filter(|node| node.name == old.name)?;
-        let labels = BTreeMap::from_iter(old.labels.clone().into_iter().chain(node.labels.clone()));
-        let update = NodeUpdate { node: node.id, address: None, api_address: None, failure_domain: None, labels: None };
-        (labels != node.labels).then_some(Command::UpdateNode(NodeUpdate { labels: Some(labels), ..update }))
-    }
-
     fn convert_site_history(&self, superseded: &Self, old: &Robot) -> Option<Vec<SiteInterval>> {
         let convert = |interval: &SiteInterval| {
             Some(SiteInterval { site: self.find_same_site(superseded, interval.site)?, ..*interval })
@@ -224,21 +252,27 @@ impl ControlState {
     }
 
     fn list_site_commands(&self, old: &Site) -> Vec<Command> {
-        let Some(site) = self.sites.get_by_name(&old.name) else {
+        // The pattern has no `..`, so a new field does not compile until it has a rule.
+        let Site { id, name, zones, maps, clock_error_bound_ns, time_zone, backlog_bytes_per_second, placement_labels } =
+            old;
+        let Some(site) = self.sites.get_by_name(name) else {
             let site = NewSite {
-                name: old.name.clone(),
-                time_zone: old.time_zone.clone(),
+                name: name.clone(),
+                time_zone: time_zone.clone(),
                 map: None,
-                clock_error_bound_ns: old.clock_error_bound_ns,
-                backlog_bytes_per_second: old.backlog_bytes_per_second,
-                placement_labels: old.placement_labels.clone(),
+                clock_error_bound_ns: *clock_error_bound_ns,
+                backlog_bytes_per_second: *backlog_bytes_per_second,
+                placement_labels: placement_labels.clone(),
             };
-            return vec![match self.sites.get(old.id) {
+            return vec![match self.sites.get(*id) {
                 Some(_) => Command::CreateSite(site),
-                None => Command::RecoverSite { id: old.id, site },
+                None => Command::RecoverSite { id: *id, site },
             }];
         };
-        let maps = old.maps.iter().filter(|map| !site.maps.contains(map)).cloned();
-        maps.map(|map| Command::UpdateSite(SiteUpdate { map: Some(map), ..SiteUpdate::new(site.id) })).collect()
+        let maps = maps.iter().filter(|map| !site.maps.contains(map)).cloned();
+        let updates = maps.map(|map| Command::UpdateSite(SiteUpdate { map: Some(map), ..SiteUpdate::new(site.id) }));
+        let free_count = MAX_ZONES_PER_SITE.saturating_sub(site.zones.len());
+        let zones = Vec::from_iter(zones.difference(&site.zones).take(free_count).cloned());
+        updates.chain((!zones.is_empty()).then_some(Command::ObserveZones { site: site.id, zones })).collect()
     }
 }

@@ -56,7 +56,7 @@ impl Table {
     }
 
     /// Returns whether `other` results from the same request.
-    fn has_same_definition(&self, other: &Self) -> bool {
+    pub(crate) fn has_same_definition(&self, other: &Self) -> bool {
         let list_fields = |table: &Self| {
             Vec::from_iter(
                 table

@@ -5,15 +5,14 @@ use std::sync::Arc;
 use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::operations::{
-    KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeHealth, NodeInfo, NodeList, NodeParameters,
-    StopCheck,
+    KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeInfo, NodeList, NodeParameters, StopCheck,
 };
-use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
+use cbb_control_state::{Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
 use cbb_format::PublicKey;
 use cbb_server::bootstrap::validate_address;
-use cbb_server::certificates::generate_later_authority;
 use cbb_server::operations::health::fetch_health;
 use cbb_server::operations::key_rotation;
+use cbb_server::operations::removal::{RemovalBlocker, check_removable, create_authority_command};
 use cbb_server::operations::stop_check::list_stop_blockers;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -103,7 +102,10 @@ async fn change_membership(
         MembershipAction::Drain => ("node.drain", NodeStatus::Draining),
         MembershipAction::Activate => ("node.activate", NodeStatus::Active),
         MembershipAction::Remove => {
-            check_removable(&state, &registry, node).await?;
+            check_removable(&state.node, &registry, node).await.map_err(|blocker| match blocker {
+                RemovalBlocker::Refused(error) => error.into(),
+                RemovalBlocker::Pending(message) => HttpError::unavailable(message),
+            })?;
             // The registry refuses to remove a replica.
             if registry.shards.iter_node(node.id).next().is_none() {
                 state.node.audit.prepare_removal(node.id).await;
@@ -129,51 +131,8 @@ async fn change_membership(
 
 /// Replaces the API's certificate authority by one whose key no removed node has.
 async fn replace_authority(state: &AppState) -> Result<(), HttpError> {
-    let first_name = state.node.identity.get().membership.authority.name.clone();
-    let authority = generate_later_authority(&first_name, &state.node.control.get_state());
-    let command = AccessCommand::ReplaceAuthority(authority.map_err(HttpError::internal)?);
-    Ok(state.node.control.propose(Command::Access(command)).await.map(drop)?)
-}
-
-/// The registry refuses to remove a replica. This adds what only the running node knows.
-async fn check_removable(state: &AppState, registry: &ControlState, node: &Node) -> Result<(), HttpError> {
-    let (name, shard_count) = (&node.name, registry.shards.iter_node(node.id).count());
-    if shard_count > 0 && state.node.control.is_declared_lost(node.id) {
-        for site in registry.shards.iter_node(node.id).filter_map(|shard| registry.sites.get(shard.site)) {
-            registry.check_replacement_nodes(site).map_err(|cause| {
-                CommandError::Conflict(format!("the shards of node {name} cannot move; join a new node first: {cause}"))
-            })?;
-        }
-        return Err(HttpError::unavailable(format!("{shard_count} shard(s) of node {name} are still moving")));
-    }
-    let is_voter = state.node.control.get_status().voters.contains(&node.id);
-    let message = match fetch_health(&state.node, [node.id]).await.remove(&node.id) {
-        _ if shard_count > 0 => return Ok(()),
-        Some(health) if health.foreign_robot_count > 0 => {
-            format!("node {name} has not yet handed over the data of {} robot(s)", health.foreign_robot_count)
-        }
-        Some(_) if is_voter => format!("node {name} still votes in the control plane"),
-        // The holders need only seconds, and `cbb node remove` waits after this status.
-        Some(NodeHealth { foreign_audit_chain_count: count @ 1.., .. }) => {
-            return Err(HttpError::unavailable(format!(
-                "node {name} is handing over {count} chain(s) of the audit log"
-            )));
-        }
-        _ => return Ok(()),
-    };
-    Err(CommandError::Conflict(format!("{message}; `cbb node drain` waits for that")).into())
-}
-
-/// Refuses a `command` that would put all replicas of a shard in one failure domain, and so stop its recording.
-fn check_write_quorums(registry: &ControlState, command: &Command) -> Result<(), CommandError> {
-    let mut updated = registry.clone();
-    updated.apply(command.clone())?;
-    let mut shards = registry.shards.iter().filter(|shard| registry.nodes.is_write_quorum(shard.replicas));
-    shards.find(|shard| !updated.nodes.is_write_quorum(shard.replicas)).map_or(Ok(()), |shard| {
-        let reason =
-            format!("all replicas of shard {} would be in one failure domain; wait until it has moved", shard.id);
-        Err(CommandError::Conflict(reason))
-    })
+    let command = create_authority_command(&state.node, &state.node.control.get_state());
+    Ok(state.node.control.propose(command.map_err(HttpError::internal)?).await.map(drop)?)
 }
 
 /// Changes the addresses, the failure domain or the labels of a node.
@@ -191,7 +150,7 @@ async fn update_node(
     let registry = state.get_confirmed_state().await?;
     let node = find_node(&registry, &node)?.id;
     let command = Command::UpdateNode(NodeUpdate { node, address, api_address, failure_domain, labels });
-    check_write_quorums(&registry, &command)?;
+    registry.check_write_quorums(&command)?;
     state.propose_audited(&principal, "node.update", None, &change, command).await?;
     Ok(Json(()))
 }

@@ -73,7 +73,8 @@ impl Credential {
             }
             Self::NodeKey(id, public_key) => {
                 let node = state.nodes.get(id)?;
-                node.has_revoked_key(public_key)
+                state
+                    .is_node_key_revoked(id, public_key)
                     .then(|| format!("node {} has been removed, or has replaced this key", node.name))
             }
         }

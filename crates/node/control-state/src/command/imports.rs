@@ -8,6 +8,7 @@ use cbb_format::{ChainId, Finding, NodeId, ShardId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub use super::setting_stamps::{Setting, SettingStamp};
 use crate::{DeferredExpiries, HoldTimes, ImportedLog, ImportedLogs, QUORUM_SIZE, ReplicaSet, Robot};
 
 /// One or more disks with records that the replicas can lack.
@@ -81,6 +82,12 @@ pub enum ImportCommand {
     ResolveExpiries { known_holds: HoldTimes, changes: Vec<ExpiryChange> },
     /// Records a finding of another history. The quota of that history has admitted it, so no quota applies here.
     AddFinding(Box<Finding>),
+    /// Applies `commands`, which give `setting` its value in another history, and takes over that history's `stamp`.
+    MergeSetting { setting: Setting, stamp: Option<SettingStamp>, commands: Vec<super::Command> },
+    /// Sets or removes one label of `node`.
+    SetNodeLabel { node: NodeId, key: String, value: Option<String> },
+    /// Notes that another history has removed the member. Its key no longer authenticates a user.
+    ScheduleRemoval(NodeId),
 }
 
 /// The table of pending imports, by name.

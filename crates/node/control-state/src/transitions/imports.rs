@@ -87,6 +87,9 @@ impl ControlState {
             }
             ImportCommand::AddLog { fork_era, log } => self.imports.logs.insert(fork_era, *log),
             ImportCommand::AddFinding(finding) => self.findings.insert_without_quota(*finding, self.version)?,
+            ImportCommand::MergeSetting { setting, stamp, commands } => self.merge_setting(setting, stamp, commands)?,
+            ImportCommand::SetNodeLabel { node, key, value } => self.set_node_label(node, key, value)?,
+            ImportCommand::ScheduleRemoval(node) => self.schedule_removal(node)?,
             ImportCommand::AddLogChains(chains) => self.add_log_chains(chains),
             ImportCommand::DeferExpiries { known_holds, changes } => {
                 self.imports.deferred_expiries.insert(known_holds, changes);

@@ -4,6 +4,7 @@ mod commands;
 mod fixtures;
 mod lineage;
 mod lost_revocations;
+mod merge;
 mod placement;
 mod replay;
 mod retention;

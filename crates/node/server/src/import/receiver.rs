@@ -273,7 +273,14 @@ pub fn describe_pending_imports(state: &ControlState) -> impl Iterator<Item = St
         };
         format!("import {name} of {robot_count} robot(s) {cause}, or give it up with `cbb node abandon-import {name}`")
     });
-    imports.chain(deferral)
+    let removals = state.iter_merged_removals().map(|node| {
+        let name = &node.name;
+        format!(
+            "{name} was removed in an imported history, and is drained and removed once no import is pending and other \
+             nodes can take its shards; join a node if too few remain, or keep it with `cbb node activate {name}`"
+        )
+    });
+    imports.chain(deferral).chain(removals)
 }
 
 /// Returns the command that ends the pending import `name`, and records what can be lost with it.

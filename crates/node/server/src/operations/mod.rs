@@ -7,7 +7,8 @@ pub mod health;
 pub mod key_rotation;
 pub mod lineage;
 mod load_measurement;
-mod removal;
+mod merged_removals;
+pub mod removal;
 mod state_copies;
 pub mod stop_check;
 
@@ -24,6 +25,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     backup::register_handler(node);
     key_rotation::start(node);
     removal::start(node);
+    node.tasks.spawn(merged_removals::complete_removals(Arc::downgrade(node)));
     archived_state::start(node);
     lineage::start(node);
     node.tasks.spawn(archived_revocations::load_revocations(Arc::downgrade(node)));

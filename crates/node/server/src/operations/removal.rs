@@ -1,19 +1,70 @@
-//! Lets a removed node learn of its removal. It receives no control state any more, so two such nodes would otherwise
-//! remain a write quorum of their former shards.
+//! Decides when a node can be removed, and lets it learn of its removal. It receives no control state any more, so two
+//! such nodes would otherwise remain a write quorum of their former shards.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use cbb_api::operations::NodeHealth;
 use cbb_archive::ArchiveError;
 use cbb_consensus::Control;
-use cbb_control_state::{NodeStatus, Nodes};
+use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, NodeStatus, Nodes};
 use cbb_protocol::Mesh;
 
 use super::archived_state::{list_copies, read_latest_copy};
+use super::health::fetch_health;
 use crate::Node;
+use crate::certificates::{CertificateError, generate_later_authority};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Why a member cannot be removed now.
+pub enum RemovalBlocker {
+    /// An operator has to act first.
+    Refused(CommandError),
+    /// It ends by itself.
+    Pending(String),
+}
+
+/// The registry refuses to remove a replica. This adds what only the running `member` knows.
+pub async fn check_removable(
+    node: &Node,
+    registry: &ControlState,
+    member: &cbb_control_state::Node,
+) -> Result<(), RemovalBlocker> {
+    let (name, shard_count) = (&member.name, registry.shards.iter_node(member.id).count());
+    let refuse = |message| RemovalBlocker::Refused(CommandError::Conflict(message));
+    if shard_count > 0 && node.control.is_declared_lost(member.id) {
+        for site in registry.shards.iter_node(member.id).filter_map(|shard| registry.sites.get(shard.site)) {
+            registry.check_replacement_nodes(site).map_err(|cause| {
+                refuse(format!("the shards of node {name} cannot move; join a new node first: {cause}"))
+            })?;
+        }
+        return Err(RemovalBlocker::Pending(format!("{shard_count} shard(s) of node {name} are still moving")));
+    }
+    let is_voter = node.control.get_status().voters.contains(&member.id);
+    let message = match fetch_health(node, [member.id]).await.remove(&member.id) {
+        _ if shard_count > 0 => return Ok(()),
+        Some(health) if health.foreign_robot_count > 0 => {
+            format!("node {name} has not yet handed over the data of {} robot(s)", health.foreign_robot_count)
+        }
+        Some(_) if is_voter => format!("node {name} still votes in the control plane"),
+        // The holders need only seconds, and `cbb node remove` waits after this status.
+        Some(NodeHealth { foreign_audit_chain_count: count @ 1.., .. }) => {
+            return Err(RemovalBlocker::Pending(format!(
+                "node {name} is handing over {count} chain(s) of the audit log"
+            )));
+        }
+        _ => return Ok(()),
+    };
+    Err(refuse(format!("{message}; `cbb node drain` waits for that")))
+}
+
+/// Returns the command that replaces the API's certificate authority by one whose key no removed node of `registry` has.
+pub fn create_authority_command(node: &Node, registry: &ControlState) -> Result<Command, CertificateError> {
+    let authority = generate_later_authority(&node.identity.get().membership.authority.name, registry)?;
+    Ok(Command::Access(AccessCommand::ReplaceAuthority(authority)))
+}
 
 pub(super) fn start(node: &Arc<Node>) {
     crate::import::start_hand_off(node);

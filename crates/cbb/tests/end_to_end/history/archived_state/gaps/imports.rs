@@ -126,3 +126,35 @@ async fn import_of_a_disk_of_the_same_history_returns_its_log_records() {
     }
     assert!(missing.values().all(SequenceSet::is_empty), "{missing:?}");
 }
+
+#[tokio::test]
+async fn import_repeats_the_removal_of_a_node_once_its_shards_have_moved() {
+    let cluster = TestCluster::start_with(4, NO_ARCHIVE).await;
+    enroll_robot(&cluster, "cart").await;
+    let start = record_brake_event(&cluster).await;
+    let shards = cluster.run("placement --format json").await.parse_json()["shards"].take();
+    let name = shards[0]["replicas"][0].as_str().unwrap();
+    cluster.nodes.stop().await.unwrap();
+    (0..4).for_each(|index| save_data_directory(&cluster, index));
+    cluster.run("cluster start --data-dir cluster").await.assert_success();
+    for command in ["drain", "remove"].map(|verb| format!("node {verb} {name}")) {
+        wait_until(&command, async || (cluster.run(&command).await.status == 0).then_some(())).await;
+    }
+    cluster.nodes.stop().await.unwrap();
+    (0..4).for_each(|index| swap_with_old_directory(cluster.nodes.get_node_data_directory(index)));
+    futures::future::try_join_all((0..4).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+
+    for index in 0..4 {
+        import_old_directory(&cluster, index).await;
+    }
+    let config = cluster.get_path(format!("cluster/{name}/node.toml"));
+    assert_ne!(cluster.run(&format!("backup --as-node {} --output backup", config.display())).await.status, 0);
+    wait_until("the node is removed", async || {
+        let list = cluster.run("node list --format json").await.parse_json();
+        let is_member = |node: &Value| node["name"] == name && node["status"] != "removed";
+        (!list["nodes"].as_array().unwrap().iter().any(is_member)).then_some(())
+    })
+    .await;
+    assert_import_serves_event(&cluster, 0..0, start).await;
+}

@@ -1,0 +1,63 @@
+//! Takes over the tokens of another history, and what it knows of the audit log.
+
+use std::sync::Arc;
+
+use crate::{Access, AccessCommand, AccessToken, Command, ControlState};
+
+const MAX_TOKENS_PER_COMMAND: usize = 4096;
+
+impl ControlState {
+    /// Returns the commands that add what only `other` has in its [`Access`] and its `audit_periods`.
+    pub(crate) fn list_access_commands(&self, other: &Self) -> Vec<Command> {
+        // The cursor counts the findings of one history. `list_lost_revocations` has the revocations of the tokens.
+        let Access { tokens, audit_heads, later_authorities: _, webhook_cursor: _ } = &other.access;
+        let mut commands = self.list_token_additions(other);
+        commands.extend(tokens.values().filter_map(|token| self.create_token_use_command(token)));
+        if self.precedes(other) {
+            commands.extend(self.access.list_authority_commands(&other.access));
+        }
+        // A head makes `cbb audit` seek the chain on the nodes and in the archive, and report what it cannot find.
+        let heads = Vec::from_iter(audit_heads.values().filter(|head| {
+            self.access.audit_heads.get(&head.chain).is_none_or(|known| known.entry_count < head.entry_count)
+        }));
+        // A period is true only once the heads are committed, so it waits for the next pass.
+        let attestations = if heads.is_empty() { self.list_attestations(other) } else { Vec::new() };
+        commands.extend(heads.into_iter().cloned().map(AccessCommand::AdvanceAuditHead));
+        commands.into_iter().map(Command::Access).chain(attestations).collect()
+    }
+
+    /// Returns the commands that add the unexpired tokens which only `other` has. A token is added as revoked if this
+    /// history had revoked its issuer.
+    fn list_token_additions(&self, other: &Self) -> Vec<AccessCommand> {
+        let mut access = other.access.clone();
+        for command in other.list_lost_revocations(self) {
+            if let Command::Access(command) = command {
+                let _ = access.apply(command);
+            }
+        }
+        let passed_time = self.get_passed_time();
+        let is_missing = |token: &&Arc<AccessToken>| {
+            token.expires_at > passed_time && !self.access.tokens.contains_key(&token.digest)
+        };
+        let tokens = Vec::from_iter(access.tokens.values().filter(is_missing).map(|token| AccessToken::clone(token)));
+        let create_command =
+            |tokens: &[AccessToken]| AccessCommand::CreateTokens { tokens: tokens.to_vec(), time: i64::MIN };
+        tokens.chunks(MAX_TOKENS_PER_COMMAND).map(create_command).collect()
+    }
+
+    /// Returns the command that spends the one-use token `old`, if this state still accepts it.
+    fn create_token_use_command(&self, old: &AccessToken) -> Option<AccessCommand> {
+        let known = self.access.tokens.get(&old.digest)?;
+        let is_unspent = known.used_by.is_none() && known.revoked_at.is_none() && old.revoked_at.is_none();
+        Some(AccessCommand::UseToken { digest: old.digest, public_key: old.used_by.filter(|_| is_unspent)? })
+    }
+
+    fn list_attestations(&self, other: &Self) -> Vec<Command> {
+        let nodes = other.nodes.iter().filter(|old| self.nodes.get(old.id).is_some_and(|own| own.name == old.name));
+        let periods = nodes.flat_map(|node| other.audit_periods.get(node.id).iter().map(|period| (node.id, *period)));
+        let missing = periods.filter(|(node, period)| {
+            self.audit_periods.get(*node).iter().all(|known| known.from > period.from || known.to < period.to)
+        });
+        missing.map(|(node, period)| Command::AttestAudit { node, period }).collect()
+    }
+}
