@@ -198,10 +198,20 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
 
     /// Sends the last entries of the stream `key` that this disk received before a revocation at `revoked_at`.
     async fn send_revocation_heads(&mut self, key: &StreamKey, revoked_at: i64) -> Result<(), ImportError> {
-        match self.store.list_heads_received_by(key, 0, revoked_at.saturating_add(RECEIPT_MARGIN_NS)).await {
+        let deadline = revoked_at.saturating_add(RECEIPT_MARGIN_NS);
+        let mut result = self.store.list_heads_received_by(key, 0, deadline).await;
+        // Retention can have replaced the objects that the disk's index names. The archive itself keeps their receipts.
+        let archived_end = self.store.get_archived_sequences(key).get_ranges().last().map(|range| range.last + 1);
+        if let (Err(StoreError::Archive { .. }), Some(first_sequence)) = (&result, archived_end) {
+            result = self.store.list_heads_received_by(key, first_sequence, deadline).await;
+        }
+        match result {
             Ok(heads) => {
                 let heads = heads.into_iter().map(|head| RevocationHead { head, revoked_at }).collect();
                 self.channel.send_request(ImportRequest::AddRevocationHeads(heads)).await?;
+            }
+            Err(error @ StoreError::Archive { .. }) if archived_end.is_some() => {
+                tracing::warn!(%error, chain = %key.chain, "cannot read the last archived receipt of a revoked robot");
             }
             Err(error) => {
                 self.report.omissions.push(format!("chain={}: the receipts before a revocation: {error}", key.chain));
