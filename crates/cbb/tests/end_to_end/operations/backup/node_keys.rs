@@ -126,13 +126,14 @@ async fn nodes_register_their_keys_again_after_a_rollback() {
 async fn surviving_disks_return_the_certificate_authority_of_a_later_removal() {
     let cluster = TestCluster::start_with(4, "").await;
     cluster.run("backup --output backup").await.assert_success();
-    let remove_node = async |output: &str| {
-        for command_line in ["node drain node-4", "node remove node-4", &format!("discover --output {output}")] {
-            cluster.run(command_line).await.assert_success();
-        }
+    let discover_certificate = async |output: &str| {
+        cluster.run(&format!("discover --output {output}")).await.assert_success();
         cbb_api::ClientConfig::load(&cluster.get_path(output)).unwrap().ca_certificate
     };
-    let first_certificate = remove_node("first.toml").await;
+    for command_line in ["node drain node-4", "node remove node-4"] {
+        cluster.run(command_line).await.assert_success();
+    }
+    let first_certificate = discover_certificate("first.toml").await;
     cluster.nodes.stop().await.unwrap();
     restore_cluster(&cluster).await;
 
@@ -140,6 +141,19 @@ async fn surviving_disks_return_the_certificate_authority_of_a_later_removal() {
     let is_trusted =
         async || cluster.run("status --config first.toml").await.stderr.contains("no credential").then_some(());
     wait_until("the client trusts the restored nodes", is_trusted).await;
-    assert_ne!(remove_node("second.toml").await, first_certificate, "node-4 has received the recovered key");
+    // The disks return the removal too. Node-4 has received the recovered key, so that removal replaces the authority.
+    wait_until("node-4 is removed again", async || {
+        let output = cluster.run("node list").await;
+        (output.status == 0 && !output.stdout.lines().any(|line| line.contains("node-4") && !line.contains("removed")))
+            .then_some(())
+    })
+    .await;
+    // The answering node can still have the certificate that it issued before the removal.
+    let attempt_count = std::cell::Cell::new(0);
+    wait_until("the authority is replaced", async || {
+        let output = format!("second-{}.toml", attempt_count.replace(attempt_count.get() + 1));
+        (discover_certificate(&output).await != first_certificate).then_some(())
+    })
+    .await;
     wait_until("the client trusts the new authority", is_trusted).await;
 }
