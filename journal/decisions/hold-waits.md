@@ -17,5 +17,9 @@ last upload cannot be told from the wreck's own spool.
 A retirement and a suspension are the operator's statements that the robot records nothing. Waiting for suspended spares would make every hold of a whole site
 permanent. A revocation states nothing about the spool, so the hold still waits.
 
+**Two mistakes of the first version.** It also waited when an import took over the expiries of another history. That decision is final, so one unsealed robot had every
+earlier expired payload served again. It now subtracts only what the hold is known to need. Keeping those expiries deferred would be safer, and was not tried. And the
+`fork` span of a robot whose next chain is not uploaded yet hid its `not_sealed` span.
+
 **Cost.** The protection is fleet-wide. If open cases keep having an offline robot, the latest of them always delays retention. `cbb status` therefore names each
 hold and its robots, to the users of that site. This was not measured on a fleet.

@@ -332,7 +332,7 @@ async fn witness_reveals_the_rollback_of_an_idle_cluster_without_an_archive() {
 async fn retention_pauses_for_a_week_after_a_witness_has_shown_a_rollback() {
     let settings = format!("{DIRECTORY_ARCHIVE}hot_period_s = 1\ninterval_s = 1\nretention_interval_s = 1\n");
     let cluster = start_with_robots(&settings, &["cart"]).await;
-    let _witness = start_witness(&cluster, "insurer").await;
+    let mut witness = start_witness(&cluster, "insurer").await;
     let incident = Incident::record(&cluster, &[json!({"type": "brake", "payload": "hard"})]).await;
     cluster.run("retention set --type brake --max-age 1d").await.assert_success();
     save_data_directories(&cluster).await;
@@ -358,6 +358,11 @@ async fn retention_pauses_for_a_week_after_a_witness_has_shown_a_rollback() {
     advance_clocks(&cluster, 13).await;
     let is_expired = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();
     assert_eq!(wait_until("the rule is applied", is_expired).await, "cart expired");
+
+    // The recorded refusal says nothing about what the witness has cosigned since.
+    witness.kill().await.unwrap();
+    restart_nodes(&cluster, |_| ()).await;
+    super::identity::wait_for_problem(&cluster, "too few witnesses have cosigned since the start").await;
 }
 
 #[tokio::test]

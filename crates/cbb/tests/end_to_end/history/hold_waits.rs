@@ -75,6 +75,30 @@ async fn salvage_ends_the_wait_of_a_hold_unless_it_is_of_an_old_copy() {
 }
 
 #[tokio::test]
+async fn hold_waits_for_a_forked_robot_until_its_next_chain_is_salvaged() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart", "planner"]).await, Timestamp::now());
+    record_event(&cluster, "planner", json!({"type": "memo", "payload": 1})).await;
+    let order = record_event(&cluster, "planner", json!({"type": "order", "payload": 1})).await;
+    let earlier = close_window(&cluster, start, &["cart", "planner"]).await + " --robot planner";
+    super::formats::copy_files(&cluster.get_path("cart"), &cluster.get_path("image"));
+    for directory in ["image", "cart"] {
+        record_event(&cluster, directory, json!({"type": directory})).await;
+    }
+    wait_until("the fork is a finding", async || (list_finding_kinds(&cluster).await == ["fork"]).then_some(())).await;
+    wait_for_event_age(&cluster, "--robot planner --include-system", 2).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "brake", "citations": [order["token"]]})]).await;
+    let held = format!("--site plant --from {start} --to {} --robot cart", Timestamp::now());
+    cluster.run(&format!("hold create claim {held}")).await.assert_success();
+    cluster.run("retention set --type order --type memo --max-age 1s").await.assert_success();
+    cluster.run("retention apply").await.assert_success();
+    assert_eq!(list_served_types(&cluster, &earlier).await, ["memo", "order"]);
+    cluster.run("robot salvage cart").await.assert_success();
+    cluster.run("retention apply").await.assert_success();
+    assert_eq!(list_served_types(&cluster, &earlier).await, ["order"]);
+}
+
+#[tokio::test]
 async fn erasure_keeps_what_a_later_upload_can_cite_and_continues_after_that_upload() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "planner"]).await;
     let [held, earlier] = record_offline_reaction(&cluster).await;

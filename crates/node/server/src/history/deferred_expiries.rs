@@ -13,7 +13,6 @@ use cbb_format::{ChainId, SequenceSet};
 
 use super::{holds, losses};
 use crate::Node;
-use crate::node_state::history::WaitCause;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -39,12 +38,8 @@ async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &Ho
     }
     let mut plan = RetentionPlan { losses: losses::list_chain_losses(state), ..RetentionPlan::default() };
     for hold in Vec::from_iter(state.iter_unknown_holds(known_holds)) {
-        // The entries that this decision keeps are served again, so it waits for an evaluation that succeeds.
-        if let Some(WaitCause::FailedEvaluation(cause)) =
-            holds::protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await
-        {
-            return Err(format!("cannot determine what hold {:?} needs: {cause}", hold.name));
-        }
+        (holds::protect_known_entries(node, state, &hold.selection, &mut plan).await)
+            .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
     }
     let (archive, mut held) = (&node.history.archive, BTreeMap::<ChainId, SequenceSet>::new());
     archive.import_entries().await.map_err(|error| error.to_string())?;

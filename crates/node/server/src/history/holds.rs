@@ -8,7 +8,7 @@ use cbb_cases::convert_hold;
 use cbb_causality::{ClockPolicy, Window};
 use cbb_control_state::{ControlState, HOLD_MARGIN_NS, HoldSelection, Robot, SalvagedEnd};
 use cbb_evidence::{Answer, CitationStatus, DecodedRobot, EventCitation, Incomplete, Reason, Selection};
-use cbb_format::{ChainId, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 
 use super::losses::{iter_robot_losses, list_chain_losses};
@@ -59,11 +59,16 @@ fn has_lost_entries(answer: &Answer, state: &ControlState) -> bool {
             || events.flat_map(|event| event.citations()).any(is_lost))
 }
 
-/// Whether a salvage after the `not_sealed` `span` has shown that `robot` recorded nothing more in it.
+/// Whether a salvage after the unsealed `span` has shown that `robot` recorded nothing more in it.
 fn is_salvaged(answer: &Answer, state: &ControlState, robot: &Robot, span: &Incomplete) -> bool {
-    // Only the spool that was in use when the span began counts.
-    let chain = robot.chains.iter().rfind(|chain| chain.registered_at <= span.from).or(robot.chains.first());
-    chain.is_some_and(|chain| {
+    let is_forked = |chain| {
+        let mut findings = state.findings.iter_robot(robot.id).map(|record| &record.finding);
+        findings.any(|finding| finding.kind == FindingKind::Fork && finding.chain == Some(chain))
+    };
+    // Only the spool that was in use when the span began counts. After a fork, that spool continues with a new chain.
+    let index = robot.chains.iter().rposition(|chain| chain.registered_at <= span.from).unwrap_or(0);
+    let has_successor = robot.chains.get(index).is_some_and(|chain| is_forked(chain.id));
+    robot.chains.iter().skip(index).take(1 + usize::from(has_successor)).any(|chain| {
         // A spool that ends before a saved entry is an old copy.
         let is_outdated = |end: &SalvagedEnd| {
             answer.loaded_events().any(|event| event.chain() == chain.id && event.sequence() > end.last_sequence)
@@ -72,18 +77,28 @@ fn is_salvaged(answer: &Answer, state: &ControlState, robot: &Robot, span: &Inco
     })
 }
 
+/// Whether the `fork` `span` of `robot` stands in for `not_sealed`, because nothing of that robot follows it.
+fn is_open_fork(answer: &Answer, robot: &Robot, span: &Incomplete) -> bool {
+    span.to >= answer.get_header().selection.to
+        && robot.chains.iter().all(|chain| chain.registered_at <= span.to)
+        && !answer.loaded_events().any(|event| event.robot() == robot.name && event.interval().earliest > span.to)
+}
+
 /// Returns the robots that can still upload entries of the window of `answer`, or fails if it lacks saved entries.
 fn list_pending_robots(answer: &Answer, state: &ControlState) -> Result<BTreeSet<String>, String> {
     let mut robots = BTreeSet::new();
     for span in &answer.get_summary().incomplete {
-        let robot = state.robots.get_by_name(&span.robot);
-        let is_retired = robot.is_some_and(|robot| robot.retired_at.is_some());
-        match span.reason {
-            Reason::ReplicasUnavailable => return Err(format!("the events of robot {:?} cannot be read", span.robot)),
-            Reason::NotSealed if robot.is_some_and(|robot| is_salvaged(answer, state, robot, span)) => {}
-            Reason::NotSealed | Reason::BacklogPending if !is_retired => _ = robots.insert(span.robot.clone()),
-            _ => {}
+        let is_pending = |robot: &Robot| match span.reason {
+            Reason::BacklogPending => true,
+            Reason::NotSealed => !is_salvaged(answer, state, robot, span),
+            Reason::Fork => is_open_fork(answer, robot, span) && !is_salvaged(answer, state, robot, span),
+            _ => false,
+        };
+        if span.reason == Reason::ReplicasUnavailable {
+            return Err(format!("the events of robot {:?} cannot be read", span.robot));
         }
+        let robot = state.robots.get_by_name(&span.robot).filter(|robot| robot.retired_at.is_none());
+        robots.extend(robot.filter(|robot| is_pending(robot)).map(|robot| robot.name.clone()));
     }
     Ok(robots)
 }
@@ -106,7 +121,7 @@ pub(super) async fn protect_hold(
     hold: &HoldSelection,
     plan: &mut RetentionPlan,
 ) -> Option<WaitCause> {
-    let window = Window { from: hold.from.saturating_sub(HOLD_MARGIN_NS), to: hold.to.saturating_add(HOLD_MARGIN_NS) };
+    let window = add_margins(hold);
     let (earliest, has_loss, cause) = match evaluate_hold(node, state, hold, window, plan).await {
         Ok(Evaluation { earliest, has_loss, pending_robots }) => {
             (earliest, has_loss, (!pending_robots.is_empty()).then_some(WaitCause::PendingRobots(pending_robots)))
@@ -127,6 +142,25 @@ pub(super) async fn protect_hold(
     plan.holds.push(PlannedHold { name: name.to_owned(), earliest, unknown_cause });
     node.history.hold_waits.set_wait(name, cause.clone().map(|cause| HoldWait { selection: hold.clone(), cause }));
     cause
+}
+
+/// Like [`protect_hold`], but waits for no robot, and fails with the evaluation. For the expiries of another history: a
+/// payload that `plan` keeps is served again for good, which a robot that only can cite it does not justify.
+pub(super) async fn protect_known_entries(
+    node: &Node,
+    state: &Arc<ControlState>,
+    hold: &HoldSelection,
+    plan: &mut RetentionPlan,
+) -> Result<(), String> {
+    let window = add_margins(hold);
+    if evaluate_hold(node, state, hold, window, plan).await?.has_loss {
+        plan.held_until = plan.held_until.max(Some(window.to));
+    }
+    Ok(())
+}
+
+fn add_margins(hold: &HoldSelection) -> Window {
+    Window { from: hold.from.saturating_sub(HOLD_MARGIN_NS), to: hold.to.saturating_add(HOLD_MARGIN_NS) }
 }
 
 /// What the queries of a hold have shown, beside the entries that it needs.
