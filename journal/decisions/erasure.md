@@ -24,6 +24,17 @@ The selection stays in the control state, and the leader evaluates it again when
 A recycled write-ahead log keeps its records for up to a minute, so the purge removes the logs instead of recycling them. The hard links to a directory archive
 also kept a deleted object until their next update.
 
+## Results across a hole
+
+The first version took every result of the query for final. That was a wrong guess: a query lists what *can* be selected, so it lists more while a robot's backlog is missing,
+and an erasure destroyed 151 frames of a robot that was 500 m from its area.
+
+| Option | Verdict, on paper |
+|---|---|
+| Erase nothing of a robot that is `backlog_pending` in the window | The hole that hides a location can be before or after a covered window. And a destroyed robot's proven events would never be erased |
+| Never erase an `unlocated` robot | A stale pose before a hole makes a robot `inside`, not `unlocated`. And a camera without any location would leak, although the dry run lists it |
+| While any hole can be filled, erase only what an entry proves, and withhold the rest | Chosen |
+
 ## Retention by site
 
 An event follows the site in which it was recorded, as its access does. For a robot that has moved, a pass applies each site's rules to the records that cannot be of another

@@ -51,7 +51,11 @@ fn list_kept_lines(report: &ErasureReport) -> Vec<String> {
         let count = count.map_or("the store refuses to list them".into(), |count| format!("{count} now"));
         format!("the noncurrent versions below {prefix} ({count}), until you or a lifecycle rule deletes them")
     });
-    holds.chain(retained).chain(bundles).chain(versions).collect()
+    let undecided = (report.undecided_events > 0).then(|| {
+        let count = format_count(report.undecided_events, "undecided event");
+        format!("{count}, until a robot's backlog shows whether the selection includes them")
+    });
+    holds.chain(undecided).chain(retained).chain(bundles).chain(versions).collect()
 }
 
 fn print_report(report: &ErasureReport, is_dry_run: bool) -> std::io::Result<()> {

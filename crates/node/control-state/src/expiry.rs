@@ -14,7 +14,9 @@ fn estimate_length(change: &ExpiryChange) -> usize {
     let (sequences, name_bytes) = match change {
         ExpiryChange::Expire { ranges, .. } => (&ranges.sequences, count_name_bytes(&ranges.types)),
         ExpiryChange::Erase { ranges, .. } => (&ranges.sequences, count_name_bytes(&ranges.types)),
-        ExpiryChange::SetPendingErasure { pending, .. } => (&pending.sequences, count_name_bytes(&pending.types)),
+        ExpiryChange::SetPendingErasure { pending, .. } => {
+            (&pending.sequences, count_name_bytes(&pending.types) + 4 * pending.subjects.len())
+        }
         ExpiryChange::Release { release, .. } => (&release.sequences, 0),
         ExpiryChange::AddForeignDeletions { deletions, .. } => (&deletions.sequences, 0),
         ExpiryChange::AddDueRuns { runs, .. } => return 100 + 100 * runs.len(),
@@ -71,6 +73,8 @@ impl ControlState {
             RetentionCommand::SetErasureEvaluation { id, evaluation } => {
                 self.erasures.set_evaluation(id, evaluation)?
             }
+            RetentionCommand::RequestPurge(id) => self.erasures.request_purge(id)?,
+            RetentionCommand::CompletePurge(requests) => self.erasures.complete_purge(&requests),
             RetentionCommand::RecordSalvage(ends) => {
                 for (chain, end) in ends {
                     self.salvaged_ends.entry(chain).and_modify(|known| *known = end.max(*known)).or_insert(end);

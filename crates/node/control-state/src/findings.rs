@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cbb_format::{Finding, FindingId, FindingKind, RobotId};
+use cbb_format::{ChainId, Finding, FindingId, FindingKind, RobotId, SequenceSet};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,13 @@ impl Findings {
     /// Iterates, oldest first, over the findings that have `robot` as `robot` or `other_robot`.
     pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
         self.iter_robot_revisions(robot).filter(|record| self.is_current(record))
+    }
+
+    /// Returns the sequences of `chain` that `robot` or the recorder is reported to have lost.
+    pub fn list_lost_sequences(&self, robot: RobotId, chain: ChainId) -> SequenceSet {
+        let findings = self.iter_robot(robot).map(|record| &record.finding);
+        let losses = findings.filter(|finding| matches!(finding.kind, FindingKind::Gap | FindingKind::RecorderLoss));
+        losses.filter(|finding| finding.chain == Some(chain)).filter_map(|finding| finding.sequences).collect()
     }
 
     /// Like [`Self::iter_robot`], including the records that a revision has replaced.

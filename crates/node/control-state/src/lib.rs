@@ -65,7 +65,7 @@ pub use command::transparency::*;
 pub use command::{Command, Outcome};
 pub use deferred_expiries::{DeferredExpiries, HoldTimes};
 pub use earlier_versions::{TruncatedState, Version1State, Version2State, Version3State};
-pub use erasures::{Erasure, ErasureEvaluation, Erasures};
+pub use erasures::{Erasure, ErasureEvaluation, Erasures, PurgeRequest};
 pub use error::CommandError;
 pub use expiry::{create_expiry_commands, split_changes};
 pub use findings::*;

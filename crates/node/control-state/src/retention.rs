@@ -73,6 +73,10 @@ pub enum RetentionCommand {
     },
     /// Records where the chains of a spool end, all of which a salvage has saved.
     RecordSalvage(Vec<(ChainId, SalvagedEnd)>),
+    /// Records that the files can have payloads which the erasure with this id has just expired.
+    RequestPurge(u64),
+    /// Records the success of a purge that began after [`crate::Erasures::list_purge_requests`] had this result.
+    CompletePurge(Vec<crate::PurgeRequest>),
 }
 
 /// The end of a chain in a spool that is salvaged in full. Holds wait for no later entry from before `time`.
@@ -125,6 +129,8 @@ impl Retention {
             | RetentionCommand::ChangeSiteRules { .. }
             | RetentionCommand::CreateErasure(_)
             | RetentionCommand::RecordSalvage(_)
+            | RetentionCommand::RequestPurge(_)
+            | RetentionCommand::CompletePurge(_)
             | RetentionCommand::SetErasureEvaluation { .. } => unreachable!("the control state applies this command"),
             RetentionCommand::AdvanceCutoffs(cutoffs) => grace.advance_cutoffs(&cutoffs),
             RetentionCommand::ChangeRules(change) => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cbb_format::{Entry, SequenceSet, Summary, TimeInterval, Timestamp};
+use cbb_format::{Entry, NameHash, SequenceSet, Summary, TimeInterval, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::TypeSelection;
@@ -43,13 +43,15 @@ impl ErasedRanges {
     }
 }
 
-/// The entries that were not saved when an erasure was evaluated, and that can be in its window.
+/// The entries that an erasure can select, and that were not saved or not decidable when it was evaluated.
 ///
 /// A record does not prove its times, so its clocks only withhold a payload. The next evaluation erases or serves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingErasure {
     pub erasure_id: u64,
     pub types: Arc<TypeSelection>,
+    /// Unless it is empty, only an entry that names one of these robots as a subject can be selected.
+    pub subjects: Vec<NameHash>,
     pub sequences: SequenceSet,
     /// Contains the time at which each event of the window was recorded.
     pub window: TimeInterval,
@@ -64,6 +66,10 @@ impl PendingErasure {
         hlc > self.window.latest.max(0) as u64
     }
 
+    fn accepts_subjects(&self, mut subjects: impl Iterator<Item = NameHash>) -> bool {
+        self.subjects.is_empty() || subjects.any(|subject| self.subjects.contains(&subject))
+    }
+
     pub(crate) fn withholds(&self, entry: &Entry<'_>, received_at: Timestamp) -> bool {
         let (header, error) = (&entry.header, self.clock_error_bound_ns);
         let times = TimeInterval {
@@ -75,11 +81,13 @@ impl PendingErasure {
             && !self.is_after_window(header.hlc)
             && (is_clock_wrong || times.overlaps(&self.window))
             && self.types.contains(entry.event_type)
+            && self.accepts_subjects(entry.subjects.iter().map(|name| NameHash::new(name)))
     }
 
     pub(crate) fn may_withhold(&self, summary: &Summary) -> bool {
         self.sequences.overlaps(summary.range.sequences)
             && !self.is_after_window(summary.first.hlc)
             && self.types.may_match(summary)
+            && self.accepts_subjects(summary.subjects.iter().copied())
     }
 }

@@ -62,6 +62,8 @@ pub struct ErasureReport {
     pub held_events: u64,
     /// Those holds.
     pub holds: Vec<KeepingHold>,
+    /// The number of results whose selection depends on backlog. They are erased or served when that has arrived.
+    pub undecided_events: u64,
     /// The number of selected retained events of each type. They never expire.
     pub retained_events: BTreeMap<String, u64>,
     /// The cases whose saved bundles can have selected payloads; `null` for one of a site without access.

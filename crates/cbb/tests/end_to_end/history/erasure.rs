@@ -4,19 +4,20 @@ use super::tables::{list_values, read_rows, wait_for_rows};
 use super::*;
 use crate::robot_session::{RunningAgent, decode_payload, list_events};
 
-fn create_few_events(event_type: &str) -> Vec<Value> {
+pub fn create_few_events(event_type: &str) -> Vec<Value> {
     create_events(event_type)[..5].into()
 }
 
 /// Returns the files of the workspace that have the payload of one of `events`, other than bundles and the robots' own.
-fn find_copies(cluster: &TestCluster, events: &[Value]) -> Vec<PathBuf> {
+pub fn find_copies(cluster: &TestCluster, events: &[Value]) -> Vec<PathBuf> {
     let markers = Vec::from_iter(events.iter().map(|event| decode_payload(event)[4000..4024].to_vec()));
     let has_marker = |path: &PathBuf| {
         let bytes = std::fs::read(path).unwrap_or_default();
         markers.iter().any(|marker| memchr::memmem::find(&bytes, marker).is_some())
     };
     let paths = find_files(cluster, "").into_iter().map(|(_, path)| path);
-    let is_robot_file = |path: &PathBuf| ["cart", "door"].iter().any(|name| path.starts_with(cluster.get_path(name)));
+    let is_robot_file =
+        |path: &PathBuf| ["cart", "door", "spare"].iter().any(|name| path.starts_with(cluster.get_path(name)));
     paths.filter(|path| !is_robot_file(path) && !path.ends_with("incident.cbb") && has_marker(path)).collect()
 }
 
@@ -125,7 +126,7 @@ async fn applies_to_the_later_upload_of_a_suspended_robot() {
     let selection = format!("--site plant --from {start} --to {} --robot cart", Timestamp::now());
     assert_eq!(run_query(&cluster, &selection).await["suspended"], json!(["cart"]));
 
-    assert_eq!(erase(&cluster, &selection).await["pending_robots"], json!(["cart"]));
+    assert_eq!(erase(&cluster, &selection).await["pending_robots"], json!(["cart", "door"]));
     record_with(&cluster, "cart", "", &[]).await;
     assert_eq!(list_served_types(&cluster, &selection).await, [""; 0]);
     wait_until("the backlog is purged", async || find_copies(&cluster, &backlog).is_empty().then_some(())).await;

@@ -7,6 +7,7 @@ mod deferred_payloads;
 mod delayed_events;
 mod diverged_follower;
 mod erasure;
+mod erasure_selection;
 mod faulty_proxy;
 mod formats;
 mod generations;

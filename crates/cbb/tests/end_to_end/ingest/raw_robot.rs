@@ -118,6 +118,8 @@ impl RawRobot {
         let boot_entries = self.entries[FIRST_EVENT as usize - 2..].iter().map(|entry| entry.header);
         let boot_start =
             boot_entries.take_while(|entry| entry.sequence <= last).find(|entry| entry.boot == header.boot).unwrap();
+        let poses =
+            self.entries[boot_start.sequence as usize - 1..last as usize].iter().filter_map(|entry| entry.header.pose);
         let seal = SealBody {
             chain: self.chain,
             sequence: last,
@@ -128,7 +130,7 @@ impl RawRobot {
             zone: "".into(),
             zone_since_sequence: boot_start.sequence,
             zone_since_monotonic_time: boot_start.monotonic_time,
-            bounds: None,
+            bounds: poses.fold(None, |bounds, pose| cbb_format::BoundingBox::union(bounds, Some(pose.into()))),
         };
         builder.push_seal(&seal.sign(&self.key));
         builder.finish(Compression::default())

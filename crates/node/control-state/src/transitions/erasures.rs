@@ -1,25 +1,30 @@
 //! Finds the robots of an erasure, and recovers the erasures of a superseded state.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_expiry::{ExpiryChange, PendingErasure};
+use cbb_format::codec::compute_checksum;
 use cbb_format::{ChainId, RobotId, SequenceRange};
 
 use crate::erasures::Erasure;
 use crate::{Command, ControlState, HoldSelection, RetentionCommand, Robot};
 
 impl ControlState {
-    /// Returns the robots that can have events of `selection`.
+    /// Returns the robots that can have events of `selection`. A robot that it does not name can name a subject that it does.
     pub fn list_erasure_robots(&self, selection: &HoldSelection) -> Vec<&Arc<Robot>> {
         let HoldSelection { site, from, to, .. } = *selection;
-        let names = BTreeSet::from_iter(self.robots.expand_names(&selection.robots, &[site]));
-        let can_have_events = |robot: &&Arc<Robot>| {
-            (names.is_empty() || names.contains(&robot.name))
-                && robot.enrolled_at <= to
-                && robot.can_have_events_in(site, from, to)
-        };
+        let can_have_events = |robot: &&Arc<Robot>| robot.enrolled_at <= to && robot.can_have_events_in(site, from, to);
         self.robots.iter_site(site).filter(can_have_events).collect()
+    }
+
+    /// Returns a checksum that changes when a robot joins or leaves [`Self::list_erasure_robots`], or returns in the window.
+    pub fn compute_erasure_checksum(&self, selection: &HoldSelection) -> u32 {
+        let list_numbers = |robot: &Arc<Robot>| {
+            let stay_count = robot.site_history.iter().filter(|stay| stay.since <= selection.to).count();
+            [u64::from(robot.id.0), stay_count as u64]
+        };
+        let numbers = self.list_erasure_robots(selection).into_iter().flat_map(list_numbers);
+        compute_checksum(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)))
     }
 
     /// Gives the last chain of `robot` the pending erasures of its predecessor, if it is `chain`. A robot whose spool was
@@ -36,7 +41,7 @@ impl ControlState {
     /// Returns the commands that add the erasures which only `superseded` has. This history evaluates them again.
     pub(crate) fn list_erasure_commands(&self, superseded: &Self) -> Vec<Command> {
         let missing = superseded.erasures.iter().filter(|(old, _)| !self.erasures.0.contains_key(&old.id));
-        let create_command = |(old, _): &(Arc<Erasure>, _)| {
+        let create_command = |(old, _): (&Arc<Erasure>, _)| {
             let site = self.sites.get_by_name(&superseded.sites.get(old.selection.site)?.name)?.id;
             let erasure = Erasure { selection: HoldSelection { site, ..old.selection.clone() }, ..Erasure::clone(old) };
             Some(Command::Retention(RetentionCommand::CreateErasure(Box::new(erasure))))

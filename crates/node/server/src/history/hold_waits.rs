@@ -28,7 +28,7 @@ fn list_current_waits(node: &Node, state: &ControlState) -> Vec<(String, HoldWai
     }
     let active_holds = state.iter_holds().filter(|hold| hold.released_at.is_none());
     let active_names = BTreeSet::from_iter(active_holds.map(|hold| hold.name.clone()));
-    let evaluations = || state.erasures.iter().filter_map(|(_, evaluation)| evaluation.as_ref());
+    let evaluations = || state.erasures.iter().filter_map(|(_, evaluation)| evaluation);
     waits.retain(|(name, _)| {
         active_names.contains(name)
             && (state.has_retention_rule() || evaluations().any(|evaluation| evaluation.holds.contains(name)))

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use cbb_archive::RetentionPlan;
 use cbb_cases::convert_hold;
 use cbb_control_state::{
-    CaseCommand, Command, ControlState, Erasure, ErasureEvaluation, RetentionCommand, create_expiry_commands,
+    CaseCommand, Command, ControlState, Erasure, ErasureEvaluation, RetentionCommand, Robot, create_expiry_commands,
 };
-use cbb_evidence::{Reason, Selection, SiteScope};
+use cbb_evidence::{AnswerSummary, Reason, Selection, SiteScope};
 use cbb_expiry::{ExpiryChange, PendingErasure, TypeSelection};
-use cbb_format::{EntryDelay, RobotId, SequenceRange, SequenceSet, TimeInterval};
+use cbb_format::{EntryDelay, NameHash, RobotId, SequenceRange, SequenceSet, TimeInterval};
 use cbb_platform::WorkClass;
 
-use super::saved_ranges::list_saved_ranges;
+use super::certainty::Certainty;
+use super::saved_ranges::{SavedRanges, list_saved_ranges};
 use super::selected_events::{EvaluatedHold, SelectedEvents};
 use crate::Node;
 use crate::history::holds::protect_hold;
@@ -25,6 +26,8 @@ use crate::operations::lineage::check_deletion;
 
 /// A new hold or case fails a commit. This many evaluations are tried.
 const MAX_ATTEMPTS: usize = 5;
+/// No entry has this type, so a query of it reads only the coverage.
+const UNUSED_TYPE: &str = "cbb.none";
 
 /// The result of one evaluation.
 pub(super) struct Decision {
@@ -67,36 +70,102 @@ async fn evaluate_holds(node: &Node, state: &Arc<ControlState>) -> Vec<Evaluated
     holds
 }
 
-/// Adds the results of `selection` to `events`. Returns the robots that can have further ones.
+/// Returns the robots of `summary` that can have further events in its window.
+fn list_incomplete_robots(summary: &AnswerSummary) -> Result<impl Iterator<Item = String>, String> {
+    if let Some(span) = summary.incomplete.iter().find(|span| span.reason == Reason::ReplicasUnavailable) {
+        return Err(format!("the events of robot {:?} cannot be read now", span.robot));
+    }
+    let spans = summary.incomplete.iter().filter(|span| span.reason != Reason::Expired);
+    // A suspended robot can have recorded offline, and it can be resumed before the window ends.
+    Ok(spans.map(|span| span.robot.clone()).chain(summary.suspensions.iter().map(|span| span.robot.clone())))
+}
+
+/// Returns the robots of the whole site of `selection` that can have further events in its window.
+async fn query_site_coverage(node: &Node, selection: &Selection) -> Result<BTreeSet<String>, String> {
+    let site = Selection::new(&selection.site, selection.from, selection.to);
+    let mut slices = SlicedQuery::new(node, Selection { types: vec![UNUSED_TYPE.to_owned()], ..site });
+    let mut incomplete_robots = BTreeSet::new();
+    while let Some(result) = slices.run_next_confirmed().await? {
+        incomplete_robots.extend(list_incomplete_robots(result.get_answer().get_summary())?);
+    }
+    Ok(incomplete_robots)
+}
+
+/// Adds the results of `selection` to `events`. Returns those of its robots that can have further ones.
 async fn select_events(
     node: &Node,
     state: &Arc<ControlState>,
-    selection: Selection,
+    selection: &Selection,
     events: &mut SelectedEvents,
 ) -> Result<BTreeSet<String>, String> {
-    let (mut slices, mut incomplete_robots) = (SlicedQuery::new(node, selection), BTreeSet::new());
+    let (mut slices, mut incomplete_robots) = (SlicedQuery::new(node, selection.clone()), BTreeSet::new());
     while let Some(result) = slices.run_next_confirmed().await? {
-        let summary = result.get_answer().get_summary();
-        if let Some(span) = summary.incomplete.iter().find(|span| span.reason == Reason::ReplicasUnavailable) {
-            return Err(format!("the events of robot {:?} cannot be read now", span.robot));
+        let (summary, slice) = (result.get_answer().get_summary(), &result.get_answer().get_header().selection);
+        incomplete_robots.extend(list_incomplete_robots(summary)?);
+        // The robots that an area selects in a part of the window are queried again by name.
+        let has_results = summary.event_count > 0 && (!slice.has_area() || slice.window() == selection.window());
+        if has_results && events.holds.is_empty() {
+            events.holds = evaluate_holds(node, state).await;
         }
-        let spans = summary.incomplete.iter().filter(|span| span.reason != Reason::Expired);
-        incomplete_robots.extend(spans.map(|span| span.robot.clone()));
-        // A suspended robot can have recorded offline, and it can be resumed before the window ends.
-        incomplete_robots.extend(summary.suspensions.iter().map(|span| span.robot.clone()));
-        if summary.event_count > 0 {
-            if events.holds.is_empty() {
-                events.holds = evaluate_holds(node, state).await;
-            }
-            let (mut moved_events, state) = (std::mem::take(events), state.clone());
-            let add_answer = move || {
+        let (mut moved_events, state) = (std::mem::take(events), state.clone());
+        let add_answer = move || {
+            moved_events.certainty.add_locations(result.get_answer());
+            if has_results {
                 moved_events.add_answer(result.get_answer(), &state);
-                moved_events
-            };
-            *events = node.platform.run_blocking(WorkClass::Background, add_answer).await;
-        }
+            }
+            moved_events
+        };
+        *events = node.platform.run_blocking(WorkClass::Background, add_answer).await;
     }
     Ok(incomplete_robots)
+}
+
+/// What the queries of one evaluation have found.
+struct QueryResults {
+    events: SelectedEvents,
+    /// The robots that can have further events in the window.
+    incomplete_robots: BTreeSet<String>,
+    backlog_robots: BTreeSet<String>,
+}
+
+/// Queries `selection`, whose events are among those of `robots`.
+async fn query_erasure(
+    node: &Node,
+    state: &Arc<ControlState>,
+    erasure: &Erasure,
+    selection: &Selection,
+    robots: &[&Arc<Robot>],
+) -> Result<QueryResults, String> {
+    let windows = Vec::from_iter(robots.iter().map(|robot| (robot.id, get_recording_window(erasure))));
+    let list_backlog_robots = |saved: &[SavedRanges]| {
+        let robots = robots.iter().zip(saved).filter(|(_, saved)| saved.has_backlog);
+        BTreeSet::from_iter(robots.map(|(robot, _)| robot.name.clone()))
+    };
+    let saved = list_saved_ranges(node, state, windows.clone()).await?;
+    // The coverage is read first, so that the later query has all events of a robot that it calls complete.
+    let mut incomplete_robots = match erasure.selection.robots.is_empty() {
+        true => BTreeSet::new(),
+        false => query_site_coverage(node, selection).await?,
+    };
+    let mut backlog_robots = list_backlog_robots(&saved);
+    loop {
+        let mut events = SelectedEvents {
+            erasure_id: erasure.id,
+            types: Arc::new(TypeSelection::from_names(&selection.types)),
+            saved: BTreeMap::from_iter(saved.iter().flat_map(|ranges| ranges.chains.clone())),
+            certainty: Certainty::new(selection.window(), backlog_robots.clone()),
+            ..SelectedEvents::default()
+        };
+        incomplete_robots.extend(select_events(node, state, selection, &mut events).await?);
+        // A robot that has reconnected meanwhile can have shown the query a hole.
+        let known_count = backlog_robots.len();
+        if !events.changes.is_empty() {
+            backlog_robots.extend(list_backlog_robots(&list_saved_ranges(node, state, windows.clone()).await?));
+        }
+        if backlog_robots.len() == known_count {
+            return Ok(QueryResults { events, incomplete_robots, backlog_robots });
+        }
+    }
 }
 
 /// Evaluates `erasure` for `robots`, or for all of its robots. It changes nothing.
@@ -109,42 +178,58 @@ pub(super) async fn decide_erasure(
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
     check_deletion(node, false).await?;
     let (state, window) = (node.control.get_state(), get_recording_window(erasure));
-    let mut evaluated_robots = state.list_erasure_robots(&erasure.selection);
-    let previous =
-        robots.and(state.erasures.get_evaluation(erasure.id)).map(|evaluation| ErasureEvaluation::clone(evaluation));
-    let mut evaluation =
-        ErasureEvaluation { started_at, robot_count: evaluated_robots.len(), ..previous.unwrap_or_default() };
     let mut selection = convert_hold(&state, &erasure.selection);
-    if let Some(ids) = robots.filter(|ids| ids.len() <= Selection::MAX_NAMES) {
+    let named_robots = selection.robots.clone();
+    let mut evaluated_robots = state.list_erasure_robots(&erasure.selection);
+    let robots_checksum = state.compute_erasure_checksum(&erasure.selection);
+    // With names or an area, one robot's selection decides on the events of others that name it as a subject.
+    let robots =
+        robots.filter(|ids| named_robots.is_empty() && !selection.has_area() && ids.len() <= Selection::MAX_NAMES);
+    let previous =
+        state.erasures.get_evaluation(erasure.id).filter(|previous| previous.robots_checksum == robots_checksum);
+    let mut evaluation = ErasureEvaluation { started_at, robots_checksum, ..ErasureEvaluation::default() };
+    let mut updated_robots = Vec::from_iter(state.robots.iter_site(erasure.selection.site));
+    if let Some((ids, previous)) = robots.zip(previous) {
+        evaluation = ErasureEvaluation { started_at, ..ErasureEvaluation::clone(previous) };
         evaluated_robots.retain(|robot| ids.contains(&robot.id));
+        updated_robots.retain(|robot| ids.contains(&robot.id));
         selection.robots = ids.iter().filter_map(|id| Some(state.robots.get(*id)?.name.clone())).collect();
     }
-    let saved =
-        list_saved_ranges(node, &state, evaluated_robots.iter().map(|robot| (robot.id, window)).collect()).await?;
-    let mut events = SelectedEvents {
-        erasure_id: erasure.id,
-        types: Arc::new(TypeSelection::from_names(&selection.types)),
-        saved: BTreeMap::from_iter(saved.into_iter().flat_map(|ranges| ranges.chains)),
-        ..SelectedEvents::default()
-    };
     let queries = node.queries.with_scope(SiteScope::Sites([selection.site.clone()].into()));
     let unrecorded_types =
         queries.list_unrecorded_types(selection.types.clone()).await.map_err(|error| error.to_string())?;
-    let incomplete_robots = select_events(node, &state, selection, &mut events).await?;
+    let QueryResults { mut events, incomplete_robots, backlog_robots } =
+        query_erasure(node, &state, erasure, &selection, &evaluated_robots).await?;
     evaluation.holds.extend(events.holds.iter().filter(|hold| hold.event_count > 0).map(|hold| hold.name.clone()));
 
     let mut changes = std::mem::take(&mut events.changes);
     let clock_error_bound_ns = state.sites.get(erasure.selection.site).map_or(0, |site| site.clock_error_bound_ns);
-    for robot in evaluated_robots {
-        evaluation.pending_robots.remove(&robot.id);
+    let evaluated_ids = BTreeSet::from_iter(evaluated_robots.iter().map(|robot| robot.id));
+    // A robot that has left the site before the window is updated too, which removes what was pending.
+    for robot in updated_robots {
+        let is_incomplete = evaluated_ids.contains(&robot.id) && incomplete_robots.contains(&robot.name);
+        let subjects = named_robots.iter().filter(|_| !named_robots.contains(&robot.name));
+        let subjects = Vec::from_iter(subjects.map(|name| NameHash::new(name)));
+        // Its backlog can decide on the events of others.
+        let mut is_pending = !events.undecided.is_empty() && backlog_robots.contains(&robot.name);
         for chain in robot.chains.iter().map(|chain| chain.id) {
-            let all = SequenceSet::from_iter(incomplete_robots.contains(&robot.name).then_some(SequenceRange::ALL));
-            let sequences = all.subtract(events.saved.get(&chain).unwrap_or(&SequenceSet::default()));
-            evaluation.pending_robots.extend((!sequences.is_empty()).then_some(robot.id));
-            let (erasure_id, types, enrolled_at) = (erasure.id, events.types.clone(), robot.enrolled_at);
-            let pending = PendingErasure { erasure_id, types, sequences, window, enrolled_at, clock_error_bound_ns };
+            let all = SequenceSet::from_iter(is_incomplete.then_some(SequenceRange::ALL));
+            let mut sequences = all.subtract(events.saved.get(&chain).unwrap_or(&SequenceSet::default()));
+            events
+                .undecided
+                .get(&chain)
+                .iter()
+                .flat_map(|set| set.get_ranges())
+                .for_each(|range| sequences.insert(*range));
+            is_pending |= !sequences.is_empty();
+            let (erasure_id, types, subjects, enrolled_at) =
+                (erasure.id, events.types.clone(), subjects.clone(), robot.enrolled_at);
+            let pending =
+                PendingErasure { erasure_id, types, subjects, sequences, window, enrolled_at, clock_error_bound_ns };
             changes.push(ExpiryChange::SetPendingErasure { chain, pending });
         }
+        evaluation.pending_robots.remove(&robot.id);
+        evaluation.pending_robots.extend(is_pending.then_some(robot.id));
     }
     let mut set = state.expiry_set.clone();
     changes.retain(|change| set.apply_change(change.clone()));
@@ -156,6 +241,7 @@ async fn commit_decision(
     node: &Node,
     erasure: &Erasure,
     decision: &Decision,
+    is_unattended: bool,
 ) -> Result<(), cbb_consensus::ControlError> {
     let Decision { state, evaluation, changes, .. } = decision;
     let commands = create_expiry_commands(Some(state.retention.get_policy_version(&state.holds)), changes);
@@ -164,6 +250,10 @@ async fn commit_decision(
     batches.resize(batches.len().max(1), Vec::new());
     if state.erasures.get_evaluation(erasure.id).is_none() {
         batches[0].push(Command::Retention(RetentionCommand::CreateErasure(Box::new(erasure.clone()))));
+    }
+    // An operator's command purges by itself, and reports a failure.
+    for batch in batches.iter_mut().filter(|_| is_unattended && decision.has_new_payloads()) {
+        batch.push(Command::Retention(RetentionCommand::RequestPurge(erasure.id)));
     }
     let command = RetentionCommand::SetErasureEvaluation { id: erasure.id, evaluation: evaluation.clone() };
     batches.last_mut().expect("there is a batch").push(Command::Retention(command));
@@ -193,7 +283,7 @@ pub(super) async fn decide_and_commit(
         if is_unattended && decision.has_new_payloads() {
             check_unattended_erasure(node).await?;
         }
-        match commit_decision(node, erasure, &decision).await {
+        match commit_decision(node, erasure, &decision, is_unattended).await {
             Err(cbb_consensus::ControlError::Refused(_)) if attempt_count < MAX_ATTEMPTS => attempt_count += 1,
             result => return result.map(|()| decision).map_err(|error| error.to_string()),
         }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cbb_control_state::{ControlState, Erasure, ErasureEvaluation};
+use cbb_control_state::{Command, ControlState, Erasure, ErasureEvaluation, RetentionCommand};
 use cbb_format::{FindingKind, RobotId};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::declared_losses::{self, DeclaredLosses};
 use super::evaluation::{Decision, decide_and_commit, get_recording_window};
 use super::purge::purge_payloads;
-use super::saved_ranges::{SavedRanges, list_saved_ranges, register_handler};
+use super::saved_ranges::{self, SavedRanges, list_saved_ranges};
 use crate::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,17 +21,21 @@ const PAUSE_FACTOR: u32 = 2;
 const MIN_PURGE_PAUSE: Duration = Duration::from_secs(10);
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
-/// The [`SavedRanges::forked_count`] that this node has last evaluated, by erasure and robot.
-type ForkedCounts = BTreeMap<(u64, RobotId), u64>;
-
-/// For each erasure that this node has evaluated in full: the holds whose waits have kept its events since.
-type AwaitedHolds = BTreeMap<u64, BTreeSet<String>>;
+/// What a node has learned since it became the leader.
+#[derive(Default)]
+struct LeaderState {
+    /// For each erasure: the `started_at` of this node's last evaluation, and what was saved before each robot's last one.
+    evaluated_ranges: BTreeMap<u64, (i64, BTreeMap<RobotId, SavedRanges>)>,
+    /// For each erasure that this node has evaluated in full: the holds whose waits have kept its events since.
+    awaited_holds: BTreeMap<u64, BTreeSet<String>>,
+    declared_losses: DeclaredLosses,
+}
 
 pub(crate) fn start_following(node: &Arc<Node>) {
-    register_handler(node);
-    let (sender, receiver) = mpsc::unbounded_channel();
-    node.tasks.spawn(follow_erasures(Arc::downgrade(node), sender));
-    node.tasks.spawn(purge_later_payloads(Arc::downgrade(node), receiver));
+    saved_ranges::register_handler(node);
+    declared_losses::register_handler(node);
+    node.tasks.spawn(follow_erasures(Arc::downgrade(node)));
+    node.tasks.spawn(purge_later_payloads(Arc::downgrade(node)));
 }
 
 /// Returns the robots of `erasure` that have a new chain, and those whose replicas can get further events of it.
@@ -41,17 +45,22 @@ fn list_watched_robots(
     erasure: &Erasure,
     evaluation: &ErasureEvaluation,
     active_holds: &BTreeSet<String>,
+    declaring_robots: &BTreeSet<RobotId>,
 ) -> Option<[BTreeSet<RobotId>; 2]> {
     let robots = state.list_erasure_robots(&erasure.selection);
-    if robots.len() != evaluation.robot_count || !evaluation.holds.is_subset(active_holds) {
+    if state.compute_erasure_checksum(&erasure.selection) != evaluation.robots_checksum
+        || !evaluation.holds.is_subset(active_holds)
+    {
         return None;
     }
     let restarted =
         robots.iter().filter(|robot| robot.chains.iter().any(|chain| chain.registered_at >= evaluation.started_at));
     let is_forked =
         |id: &RobotId| state.findings.iter_robot(*id).any(|record| record.finding.kind == FindingKind::Fork);
-    let watched =
-        robots.iter().map(|robot| robot.id).filter(|id| evaluation.pending_robots.contains(id) || is_forked(id));
+    let watched = robots
+        .iter()
+        .map(|robot| robot.id)
+        .filter(|id| evaluation.pending_robots.contains(id) || declaring_robots.contains(id) || is_forked(id));
     Some([restarted.map(|robot| robot.id).collect(), watched.collect()])
 }
 
@@ -63,14 +72,13 @@ fn has_pending_entry(state: &ControlState, id: u64, saved: &SavedRanges) -> bool
     })
 }
 
-/// Evaluates `erasure` for the robots that need it. Returns whether that has erased further payloads.
+/// Evaluates `erasure` for the robots that need it.
 async fn update_erasure(
     node: &Node,
     erasure: &Erasure,
     active_holds: &BTreeSet<String>,
-    forked_counts: &mut ForkedCounts,
-    awaited_holds: &mut AwaitedHolds,
-) -> Result<bool, String> {
+    LeaderState { evaluated_ranges, awaited_holds, declared_losses }: &mut LeaderState,
+) -> Result<(), String> {
     let (state, id) = (node.control.get_state(), erasure.id);
     // Another node's evaluation does not show which of its holds have waited.
     let has_ended_wait = |evaluation: &ErasureEvaluation| match awaited_holds.get(&id) {
@@ -78,53 +86,68 @@ async fn update_erasure(
         None => !evaluation.holds.is_empty(),
     };
     let evaluation = state.erasures.get_evaluation(id).filter(|evaluation| !has_ended_wait(evaluation));
-    let robots = evaluation.and_then(|evaluation| list_watched_robots(&state, erasure, evaluation, active_holds));
+    let robots = evaluation
+        .and_then(|evaluation| list_watched_robots(&state, erasure, evaluation, active_holds, &declared_losses.robots));
     let list_awaited = |decision: &Decision| BTreeSet::from_iter(decision.iter_waits().map(|(name, _)| name.clone()));
-    let Some([mut due, watched]) = robots else {
+    let Some((evaluation, [mut due, watched])) = evaluation.zip(robots) else {
         let decision = decide_and_commit(node, erasure, None, true).await?;
         awaited_holds.insert(id, list_awaited(&decision));
-        return Ok(decision.has_new_payloads());
+        return Ok(());
     };
-    let (windows, mut new_counts) = (watched.iter().map(|robot| (*robot, get_recording_window(erasure))), Vec::new());
+    let (windows, mut new_ranges) = (watched.iter().map(|robot| (*robot, get_recording_window(erasure))), Vec::new());
+    let ((started_at, evaluated_ranges), no_ranges) = (evaluated_ranges.entry(id).or_default(), SavedRanges::default());
+    // Another evaluation can have seen less, and have been committed later.
+    if *started_at != evaluation.started_at {
+        evaluated_ranges.clear();
+    }
     for (&robot, saved) in watched.iter().zip(list_saved_ranges(node, &state, windows.collect()).await?) {
-        if has_pending_entry(&state, id, &saved) || saved.forked_count != *forked_counts.get(&(id, robot)).unwrap_or(&0)
+        let previous = evaluated_ranges.get(&robot).unwrap_or(&no_ranges);
+        // An undecided entry is saved and stays pending, so only a change starts another evaluation.
+        if (has_pending_entry(&state, id, &saved) && saved != *previous)
+            || saved.irregular_count != previous.irregular_count
+            || (saved.has_backlog != previous.has_backlog && evaluation.pending_robots.contains(&robot))
         {
             due.insert(robot);
-            new_counts.push(((id, robot), saved.forked_count));
+            new_ranges.push((robot, saved));
         }
     }
-    if due.is_empty() {
-        return Ok(false);
+    if !due.is_empty() {
+        let decision = decide_and_commit(node, erasure, Some(&due), true).await?;
+        awaited_holds.entry(id).and_modify(|names| names.extend(list_awaited(&decision)));
+        evaluated_ranges.extend(new_ranges);
+        *started_at = decision.evaluation.started_at;
     }
-    let decision = decide_and_commit(node, erasure, Some(&due), true).await?;
-    awaited_holds.entry(id).and_modify(|names| names.extend(list_awaited(&decision)));
-    forked_counts.extend(new_counts);
-    Ok(decision.has_new_payloads())
+    Ok(())
 }
 
-async fn follow_erasures(node: Weak<Node>, purge_requests: mpsc::UnboundedSender<u64>) {
+/// Updates every erasure of `state`. Returns the last error.
+async fn update_erasures(node: &Node, state: &ControlState, leader_state: &mut LeaderState) -> Result<(), String> {
+    let holds = state.iter_holds().filter(|hold| hold.released_at.is_none()).map(|hold| hold.name.clone());
+    let (active_holds, mut result) = (BTreeSet::from_iter(holds), Ok(()));
+    let erasures = Vec::from_iter(state.erasures.iter().map(|(erasure, _)| erasure));
+    let start = erasures.iter().map(|erasure| erasure.created_at).min().unwrap_or(i64::MAX);
+    leader_state.declared_losses.find_new_losses(node, start).await;
+    for erasure in erasures {
+        result = update_erasure(node, erasure, &active_holds, leader_state).await.and(result);
+    }
+    result.inspect(|()| leader_state.declared_losses.robots.clear())
+}
+
+async fn follow_erasures(node: Weak<Node>) {
     let register = |node: Arc<Node>| {
         let job = node.platform.jobs.register("erasure", "an erasure cannot be applied to later uploads");
         (node.control.subscribe(), job)
     };
     let Some((mut states, job)) = node.upgrade().map(register) else { return };
-    let (mut forked_counts, mut awaited_holds) = (ForkedCounts::new(), AwaitedHolds::new());
+    let mut leader_state = LeaderState::default();
     while states.wait_for(|state| state.erasures.iter().len() > 0).await.is_ok() {
         let Some(node) = node.upgrade() else { return };
         let (state, started_at, mut result) = (node.control.get_state(), Instant::now(), Ok(()));
         if node.control.is_leader() && node.is_ready() && state.check_deletion().is_ok() {
-            let holds = state.iter_holds().filter(|hold| hold.released_at.is_none()).map(|hold| hold.name.clone());
-            let active_holds = BTreeSet::from_iter(holds);
-            for (erasure, _) in Vec::from_iter(state.erasures.iter()) {
-                match update_erasure(&node, erasure, &active_holds, &mut forked_counts, &mut awaited_holds).await {
-                    Ok(true) => _ = purge_requests.send(erasure.id),
-                    Ok(false) => {}
-                    Err(cause) => result = Err(cause),
-                }
-            }
+            result = update_erasures(&node, &state, &mut leader_state).await;
         }
         if !node.control.is_leader() {
-            awaited_holds.clear();
+            leader_state = LeaderState::default();
         }
         job.record_result(&result);
         drop(node);
@@ -132,27 +155,31 @@ async fn follow_erasures(node: Weak<Node>, purge_requests: mpsc::UnboundedSender
     }
 }
 
-/// Purges the erasures of `requests`, and repeats a purge until it has succeeded.
-async fn purge_later_payloads(node: Weak<Node>, mut requests: mpsc::UnboundedReceiver<u64>) {
-    let register =
-        |node: Arc<Node>| node.platform.jobs.register("erasure", "erased payloads of later uploads are still stored");
-    let (Some(job), mut ids) = (node.upgrade().map(register), BTreeSet::new()) else { return };
-    loop {
-        if ids.is_empty() {
-            let Some(id) = requests.recv().await else { return };
-            ids.insert(id);
-        }
-        ids.extend(std::iter::from_fn(|| requests.try_recv().ok()));
+/// Runs the purges that the control state requests, and records their success there.
+async fn complete_purges(node: &Node) -> Result<(), String> {
+    let requests = node.control.get_state().erasures.list_purge_requests();
+    let errors = purge_payloads(node, requests.iter().map(|request| request.erasure_id).collect()).await;
+    errors.into_iter().next().map_or(Ok(()), Err)?;
+    let command = Command::Retention(RetentionCommand::CompletePurge(requests));
+    node.control.propose(command).await.map(drop).map_err(|error| error.to_string())
+}
+
+/// Has the leader repeat each requested purge until it has succeeded.
+async fn purge_later_payloads(node: Weak<Node>) {
+    let register = |node: Arc<Node>| {
+        let job = node.platform.jobs.register("erasure", "erased payloads of later uploads are still stored");
+        (node.control.subscribe(), job)
+    };
+    let Some((mut states, job)) = node.upgrade().map(register) else { return };
+    while states.wait_for(|state| state.erasures.iter().len() > 0).await.is_ok() {
         let (Some(node), started_at) = (node.upgrade(), Instant::now()) else { return };
-        let result = purge_payloads(&node, ids.iter().copied().collect()).await.into_iter().next().map_or(Ok(()), Err);
+        let is_due = node.control.is_leader()
+            && node.is_ready()
+            && !node.control.get_state().erasures.list_purge_requests().is_empty();
+        let result = if is_due { complete_purges(&node).await } else { Ok(()) };
         job.record_result(&result);
         drop(node);
-        match result {
-            Ok(()) => {
-                ids.clear();
-                sleep((started_at.elapsed() * PAUSE_FACTOR).clamp(MIN_PURGE_PAUSE, MAX_PAUSE)).await;
-            }
-            Err(_) => sleep(MAX_PAUSE).await,
-        }
+        let min_pause = if is_due { MIN_PURGE_PAUSE } else { POLL_INTERVAL };
+        sleep((started_at.elapsed() * PAUSE_FACTOR).clamp(min_pause, MAX_PAUSE)).await;
     }
 }

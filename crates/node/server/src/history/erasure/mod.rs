@@ -4,6 +4,8 @@
 //! read serves those payloads, and the `purge` removes them from all files. The leader's `follower` evaluates the
 //! selection again when a later upload or the end of a hold can add to it.
 
+mod certainty;
+mod declared_losses;
 mod evaluation;
 mod follower;
 mod purge;
@@ -109,10 +111,11 @@ async fn run_erasure(
         previously_expired_events: events.expired_count,
         held_events: events.held_count,
         holds: holds.collect(),
+        undecided_events: events.undecided_count,
         retained_events: events.retained_counts.clone(),
         case_bundles: case_bundles.collect(),
         noncurrent_versions,
-        pending_robots: pending_robots.collect(),
+        pending_robots: Vec::from_iter(BTreeSet::from_iter(pending_robots)),
         unrecorded_types: decision.unrecorded_types.clone(),
         errors,
     })
