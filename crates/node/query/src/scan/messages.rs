@@ -19,6 +19,8 @@ pub(super) struct ScanTask {
     /// The last entry of each range that the quorum holds among `sequences`. A replica that lacks one of these
     /// can lack a branch of a fork, so its index can miss a match.
     pub(super) heads: Vec<(u64, Hash)>,
+    /// What the quorum holds before `sequences`. A replica that lacks a part can lack a schema or a retained value.
+    pub(super) earlier_sequences: SequenceSet,
     /// As [`super::ranges::StreamRanges::late_records`].
     pub(super) late_records: SequenceSet,
 }
@@ -61,6 +63,12 @@ impl ScanStep {
     /// Returns the columns of the rows, if those are of a table.
     pub(super) fn get_table_columns(&self) -> Option<&ScanColumns> {
         if let Reduction::Rows(columns) = &self.reduction { columns.is_table.then_some(columns) } else { None }
+    }
+
+    /// Returns whether the result depends on schemas or retained values, which a replica reads from its own store.
+    pub(super) fn needs_earlier_entries(&self) -> bool {
+        self.sites[0].filter.reads_fields()
+            || self.get_table_columns().is_some_and(|columns| !columns.retained_types.is_empty())
     }
 
     /// Returns whether the result depends on the payloads of the matches.

@@ -130,7 +130,9 @@ pub(super) fn create_tasks(views: Vec<StreamRanges>) -> Vec<ScanTask> {
             let holding = ranges.iter().filter(|range| range.sequences.contains(pair[0]));
             let heads = holding.map(|range| (range.sequences.last, range.last_hash)).collect();
             let sequences = SequenceRange::new(pair[0], pair[1] - 1);
-            tasks.push(ScanTask { stream, sequences, heads, late_records: late_records.clone() });
+            let mut earlier_sequences = SequenceSet::from_iter(ranges.iter().map(|range| range.sequences));
+            earlier_sequences.remove(SequenceRange { first: sequences.first, ..SequenceRange::ALL });
+            tasks.push(ScanTask { stream, sequences, heads, earlier_sequences, late_records: late_records.clone() });
         }
     }
     tasks
@@ -157,5 +159,6 @@ mod tests {
         };
         let expected = [(10, 29, vec![39]), (30, 39, vec![39, 59]), (40, 59, vec![59]), (80, 90, vec![99])];
         assert_eq!(Vec::from_iter(tasks.iter().map(describe_task)), expected);
+        assert_eq!(tasks[3].earlier_sequences.get_ranges(), [SequenceRange::new(0, 59)]);
     }
 }

@@ -184,7 +184,7 @@ impl Service {
         step: &Arc<ScanStep>,
         task_index: usize,
     ) -> Result<TaskProgress, ServiceError> {
-        let ScanTask { stream, sequences, ref heads, .. } = step.tasks[task_index];
+        let ScanTask { stream, sequences, ref heads, ref earlier_sequences, .. } = step.tasks[task_index];
         if !step.uses_index {
             let length = step.max_task_bytes / (ENTRY_BYTES + ASSUMED_PAYLOAD_BYTES);
             let next_sequences = match step.is_descending() {
@@ -203,7 +203,10 @@ impl Service {
                 ..Default::default()
             });
         }
-        let get_status = || get_holding_status(&self.store, &stream, &[sequences].into_iter().collect());
+        let mut needed_sequences =
+            if step.needs_earlier_entries() { earlier_sequences.clone() } else { Default::default() };
+        needed_sequences.insert(sequences);
+        let get_status = || get_holding_status(&self.store, &stream, &needed_sequences);
         for (sequence, hash) in heads {
             if !self.store.contains(&stream, *sequence, hash).await? {
                 return Err(ServiceError::NotHeld);
