@@ -21,6 +21,7 @@ pub struct StreamBatch {
     gaps_json: String,
     cursor: String,
     delayed_count: usize,
+    unknown_types: Vec<String>,
     is_idle: bool,
 }
 
@@ -67,6 +68,7 @@ impl StreamConnection {
             gaps_json: serde_json::to_string(&batch.gaps).map_err(create_error)?,
             cursor: batch.position.cursor,
             delayed_count: batch.position.delayed_count,
+            unknown_types: batch.position.unknown_types,
             is_idle: batch.is_idle,
         })
     }

@@ -2,7 +2,10 @@
 
 import json
 import signal
+import sys
+import warnings
 from pathlib import Path
+from types import FrameType
 
 import pytest
 from conftest import Fleet, run_command, wait_until
@@ -77,6 +80,34 @@ def test_signal_interrupts_a_read_and_the_stream_continues(fleet: Fleet) -> None
         signal.signal(signal.SIGALRM, previous_handler)
         record_events(robot_directory, "brake", [1])
         assert next(stream)["type"] == "brake"
+
+
+def test_exception_after_a_read_loses_no_batch(fleet: Fleet) -> None:
+    record_events(fleet.enroll_robot("cart"), "brake", [1])
+    client = cbb.Client()
+    with client.stream_events(robots=fleet.robots, start=fleet.start) as stream:
+        expected_hash = next(stream)["hash"]
+
+    def interrupt_read(frame: FrameType, event: str, function: object) -> None:
+        """Raise where a signal handler runs: after the native call that has read a batch."""
+        is_read = getattr(function, "__name__", "") in ("read_batch", "extend")
+        if event == "c_return" and frame.f_code.co_name == "__next__" and is_read:
+            raise KeyboardInterrupt
+
+    stream = client.stream_events(robots=fleet.robots, start=fleet.start, idle_timeout=0)
+    sys.setprofile(interrupt_read)
+    with pytest.raises(KeyboardInterrupt):
+        next(stream)
+    assert [event["hash"] for event in stream] == [expected_hash]
+
+
+def test_warns_of_an_unknown_type(fleet: Fleet) -> None:
+    def has_warned() -> bool:
+        with warnings.catch_warnings(record=True, action="always") as caught:
+            cbb.Client().stream_events(types=["colision"]).close()
+        return any("colision" in str(warning.message) for warning in caught)
+
+    wait_until("the stream has warned", has_warned)
 
 
 def test_refuses_bad_input(fleet: Fleet) -> None:

@@ -21,6 +21,8 @@ use crate::output::escape_control_characters;
 const CURSOR_INTERVAL: Duration = Duration::from_secs(5);
 /// A delay is reported once it has lasted this long.
 const DELAY_WARNING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Exceeds the operating system's limit, at which the cursor cannot be read.
+const MAX_LINK_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Default, clap::ValueEnum)]
 enum Format {
@@ -88,13 +90,19 @@ fn read_cursor(path: &Path) -> Result<Option<String>, BadInput> {
     }
 }
 
-/// Replaces `path` atomically. If stdout is a file, a power loss must not keep the cursor and lose the lines before it.
+/// Returns the file to which `path` leads, also if that does not exist yet.
+fn resolve_links(path: &Path) -> PathBuf {
+    let follow_link = |path: &PathBuf| Some(path.parent()?.join(std::fs::read_link(path).ok()?));
+    std::iter::successors(Some(path.to_owned()), follow_link).take(MAX_LINK_COUNT).last().unwrap_or_default()
+}
+
+/// Replaces the file at `path` atomically, and keeps a symbolic link to it. If stdout is a file, a power loss must not keep the cursor and lose the lines before it.
 fn write_cursor(path: &Path, cursor: &str) -> anyhow::Result<()> {
     let output = std::fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
     if output.metadata()?.is_file() {
         output.sync_data().context("cannot sync standard output")?;
     }
-    cbb_api::write_secret_file(path, format!("{cursor}\n").as_bytes())
+    cbb_api::write_secret_file(&resolve_links(path), format!("{cursor}\n").as_bytes())
         .map_err(|error| BadInput::new(format!("cannot write --cursor-file {}: {error}", path.display())).into())
 }
 
@@ -126,6 +134,9 @@ struct Printer {
 
 impl Printer {
     fn print_batch(&mut self, batch: &ReceivedBatch) -> anyhow::Result<()> {
+        if let types @ [_, ..] = &batch.position.unknown_types[..] {
+            eprintln!("warning: no robot has recorded {types:?} yet; check the spelling");
+        }
         for gap in &batch.gaps {
             eprintln!("gap: {}", escape_control_characters(&gap.message));
         }
@@ -159,7 +170,9 @@ impl Printer {
 }
 
 fn warn_of_delay(delayed_count: usize) {
-    eprintln!("warning: the events of {delayed_count} shards or ranges are delayed until their replicas answer");
+    eprintln!(
+        "warning: the events of {delayed_count} shards or ranges are delayed until their replicas answer or their schemas arrive"
+    );
 }
 
 /// Runs the command.

@@ -11,7 +11,7 @@ use crate::robot_session::{RunningAgent, run_agent, run_query, select_since};
 
 const ALL_TIME: &str = "--site plant --from 2020-01-01T00:00:00Z --to 2100-01-01T00:00:00Z";
 
-fn encode_schema(definition: &str) -> Vec<u8> {
+pub fn encode_schema(definition: &str) -> Vec<u8> {
     let schema =
         Some(SchemaDefinition { name: "acme/msg/Status".into(), encoding: "ros2msg".into(), data: definition.into() });
     ChannelSchema { message_encoding: "cdr".into(), schema, ..ChannelSchema::default() }.encode()

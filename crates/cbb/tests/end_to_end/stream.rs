@@ -1,5 +1,7 @@
 //! The event stream: `cbb tail` and its Server-Sent Events.
 
+mod omissions;
+
 use cbb_api::Method;
 use jiff::Timestamp;
 use serde_json::{Value, json};
@@ -261,8 +263,8 @@ async fn old_cursor_continues_after_a_split_and_a_move_to_new_nodes() {
     }
 }
 
-#[tokio::test]
-async fn unreachable_warehouse_delays_only_its_own_events() {
+/// Starts the voters 0 to 2 with the robot `lift` of `yard`, and the nodes 3 to 5 with `cart` of `plant`.
+async fn start_two_warehouses() -> TestCluster {
     let cluster = TestCluster::start_with(6, "").await;
     cluster.run("site create yard").await.assert_success();
     for id in 1..=6 {
@@ -278,6 +280,12 @@ async fn unreachable_warehouse_delays_only_its_own_events() {
         nodes[..3].iter().all(|node| node["role"] != "follower").then_some(())
     })
     .await;
+    cluster
+}
+
+#[tokio::test]
+async fn unreachable_warehouse_delays_only_its_own_events() {
+    let cluster = start_two_warehouses().await;
     RunningTail::start(&cluster, "cursor", "").await.kill().await;
     let mut live_tail = RunningTail::start(&cluster, "live.cursor", "").await;
     live_tail.read_until(&[record_event(&cluster, "cart", json!({"type": "in_plant"})).await]).await;

@@ -25,6 +25,8 @@ use crate::{AppState, HttpError, Principal, Query};
 
 /// An idle stream sends its cursor and checks its credential at this interval.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A stream starts without its check of the types after this long, since a shard can be unreachable.
+const TYPE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(stream_events))
@@ -65,6 +67,12 @@ async fn stream_events(
         }
     };
     queries.check_stream(&state.node.transparency, &filter, &cursor).await?;
+    let mut unknown_types = Vec::new();
+    if request.cursor.is_none() && !request.types.is_empty() {
+        let types =
+            tokio::time::timeout(TYPE_CHECK_TIMEOUT, queries.list_unrecorded_types(request.types.clone())).await;
+        unknown_types = types.ok().and_then(Result::ok).unwrap_or_default();
+    }
 
     let mut session = StreamSession {
         state,
@@ -80,7 +88,7 @@ async fn stream_events(
         has_more: true,
     };
     session.audit_new_sites().await?;
-    let first_message = session.encode_position(0);
+    let first_message = session.encode_position(0, unknown_types);
     // The body is polled only while the client reads, so a slow client holds one batch and causes no work.
     let batches = stream::unfold(Some((session, slot)), |open_stream| async move {
         let (mut session, slot) = open_stream?;
@@ -129,9 +137,9 @@ impl StreamSession {
         Ok(())
     }
 
-    fn encode_position(&self, delayed_count: usize) -> Event {
+    fn encode_position(&self, delayed_count: usize, unknown_types: Vec<String>) -> Event {
         let (cursor, time_zone) = (self.cursor.to_string(), self.time_zone.clone());
-        let position = StreamPosition { cursor, has_more: self.has_more, delayed_count, time_zone };
+        let position = StreamPosition { cursor, has_more: self.has_more, delayed_count, time_zone, unknown_types };
         encode_message(CURSOR_MESSAGE, &position).id(&position.cursor)
     }
 
@@ -151,6 +159,6 @@ impl StreamSession {
         (self.cursor, self.has_more) = (cursor, has_more);
         let gaps = gaps.iter().map(|gap| encode_message(GAP_MESSAGE, gap));
         let events = events.into_iter().map(|event| Event::default().data(String::from_utf8_lossy(&event.json)));
-        Ok(gaps.chain(events).chain([self.encode_position(delayed_count)]).collect())
+        Ok(gaps.chain(events).chain([self.encode_position(delayed_count, Vec::new())]).collect())
     }
 }

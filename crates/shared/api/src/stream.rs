@@ -103,6 +103,8 @@ pub enum GapReason {
     Absent,
     /// No replica holds entries that were acknowledged, and the log can lack them.
     RecorderLoss,
+    /// A condition needs the fields of payloads that are neither JSON nor ROS messages that fit their schemas.
+    Undecodable,
 }
 
 /// Events that a stream can have missed.
@@ -149,10 +151,13 @@ pub struct StreamPosition {
     pub cursor: String,
     /// Whether the log has further events that the stream can read now.
     pub has_more: bool,
-    /// How many shards or ranges wait for replicas. Their events follow when those return.
+    /// How many shards or ranges wait for replicas or for a schema. Their events follow later.
     pub delayed_count: usize,
     /// The IANA time zone of the selected site, or `UTC` without one.
     pub time_zone: String,
+    /// The selected types that no robot has recorded. Only the first position of a stream without a cursor has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unknown_types: Vec<String>,
 }
 
 /// The messages up to a cursor.

@@ -33,6 +33,14 @@ pub(crate) struct QuerySession {
 }
 
 impl QuerySession {
+    /// Whether so many replicas of `shard` are down that it can neither save nor serve events.
+    pub(crate) fn lacks_quorum(&self, shard: cbb_format::ShardId) -> bool {
+        let control = &self.shards.cluster.control;
+        let is_usable = |node: &_| control.is_node_live(*node) || control.is_declared_lost(*node);
+        let nodes = self.state.shards.get(shard).map(|shard| shard.list_nodes());
+        nodes.is_some_and(|nodes| nodes.into_iter().filter(is_usable).count() < cbb_control_state::QUORUM_SIZE)
+    }
+
     /// Runs `gather` on a session that defers its checks, and again on this one if any of them fails.
     pub(crate) async fn run_with_deferred_checks<F: Future>(&self, gather: impl Fn(Self) -> F) -> F::Output {
         let start_attempt = |checks| {

@@ -1,8 +1,9 @@
 //! A reader's position in the transparency log.
 //!
-//! A cursor has passed every tree before `next_index`, with two kinds of exception. A shard can be behind, because a
+//! A cursor has passed every tree before `next_index`, with three kinds of exception. A shard can be behind, because a
 //! batch is bounded or the shard's replicas are unavailable. A single leaf can be pending, because the log lists what
-//! one replica held, and the second copy can arrive much later. So neither delays the rest of the stream.
+//! one replica held, and the second copy can arrive much later. And a chain's ROS messages can wait for a schema that is
+//! backlog. So none of these delays the rest of the stream.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -11,7 +12,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use cbb_control_state::{ControlState, EraMark};
 use cbb_format::codec::compute_checksum;
-use cbb_format::{NANOSECONDS_PER_SECOND, ShardId};
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, ShardId, StreamKey};
 use serde::{Deserialize, Serialize};
 
 use crate::QueryError;
@@ -24,6 +25,8 @@ const VERSION_1_PREFIX: &str = "c1.";
 pub(super) const MAX_PENDING_LEAVES: usize = 64;
 /// Above this many pending leaves, a cursor forgets the oldest that it has reported as a gap.
 const MAX_KEPT_LEAVES: usize = MAX_PENDING_LEAVES / 2;
+/// Above this many, a cursor gives up its oldest wait for a schema, and reports that as a gap.
+const MAX_SCHEMA_WAITS: usize = 64;
 const RETRY_INTERVAL_NS: i64 = NANOSECONDS_PER_SECOND;
 const REPORTED_RETRY_INTERVAL_NS: i64 = 10 * NANOSECONDS_PER_SECOND;
 
@@ -57,6 +60,13 @@ pub(super) struct PendingLeaf {
     pub(super) is_reported: bool,
 }
 
+/// Encloses the entries of one stream whose payloads a schema in the robot's backlog can make readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SchemaWait {
+    pub(super) stream: StreamKey,
+    pub(super) sequences: SequenceRange,
+}
+
 /// The position after a batch. Its text is opaque to clients, and grants no access.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamCursor {
@@ -73,10 +83,12 @@ pub struct StreamCursor {
     /// The next leaf of each shard that is behind, in the order of their turns.
     pub(super) shards: Vec<(ShardId, LeafPosition)>,
     pub(super) pending: Vec<PendingLeaf>,
-    /// When the pending leaves were last due, or 0 if there are none.
+    /// When the pending leaves and the waits were last due, or 0 if they are due at once.
     pub(super) retry_time_ns: i64,
     /// The number of the control state's finding records that have been examined for losses.
     pub(super) finding_count: usize,
+    /// At most one for each stream, oldest first.
+    pub(super) schema_waits: Vec<SchemaWait>,
 }
 
 fn compute_fleet_checksum(state: &ControlState) -> u32 {
@@ -100,6 +112,7 @@ impl StreamCursor {
             shards: Vec::new(),
             pending: Vec::new(),
             retry_time_ns: 0,
+            schema_waits: Vec::new(),
         }
     }
 
@@ -134,21 +147,36 @@ impl StreamCursor {
         self.shards.extend(remaining_shards.into_iter().filter(has_new_tree).map(|shard| (shard, start)));
         let (shards, pending) = (std::mem::take(&mut self.shards), std::mem::take(&mut self.pending));
         let head = Self::new(state, log.frontier.get_size(), self.min_receipt_ns);
-        *self = Self { shards, pending, retry_time_ns: self.retry_time_ns, ..head };
+        let schema_waits = std::mem::take(&mut self.schema_waits);
+        *self = Self { shards, pending, schema_waits, retry_time_ns: self.retry_time_ns, ..head };
     }
 
-    /// Removes and returns the pending leaves to retry at `time_ns`.
-    pub(super) fn take_due_leaves(&mut self, time_ns: i64) -> Vec<PendingLeaf> {
+    /// Adds `waits`. Returns those that the cursor gives up for them.
+    pub(super) fn add_schema_waits(&mut self, waits: Vec<SchemaWait>) -> Vec<SchemaWait> {
+        for wait @ SchemaWait { stream, sequences: SequenceRange { first, last } } in waits {
+            match self.schema_waits.iter_mut().find(|known| known.stream == stream) {
+                Some(SchemaWait { sequences, .. }) => {
+                    *sequences = SequenceRange::new(sequences.first.min(first), sequences.last.max(last))
+                }
+                None => self.schema_waits.push(wait),
+            }
+        }
+        self.schema_waits.drain(..self.schema_waits.len().saturating_sub(MAX_SCHEMA_WAITS)).collect()
+    }
+
+    /// Removes and returns the pending leaves and the waits to retry at `time_ns`.
+    pub(super) fn take_due_leaves(&mut self, time_ns: i64) -> (Vec<PendingLeaf>, Vec<SchemaWait>) {
         self.pending.sort_by_key(|leaf| leaf.position.index);
         let excess_count = self.pending.len().saturating_sub(MAX_KEPT_LEAVES);
         self.pending.extract_if(.., |leaf| leaf.is_reported).take(excess_count).for_each(drop);
         let previous_time_ns = self.retry_time_ns;
-        self.retry_time_ns = if self.pending.is_empty() { 0 } else { time_ns };
+        self.retry_time_ns = if self.pending.is_empty() && self.schema_waits.is_empty() { 0 } else { time_ns };
         let is_due = |leaf: &mut PendingLeaf| {
             let interval_ns = if leaf.is_reported { REPORTED_RETRY_INTERVAL_NS } else { RETRY_INTERVAL_NS };
             time_ns / interval_ns != previous_time_ns / interval_ns
         };
-        self.pending.extract_if(.., is_due).collect()
+        let are_waits_due = time_ns / RETRY_INTERVAL_NS != previous_time_ns / RETRY_INTERVAL_NS;
+        (self.pending.extract_if(.., is_due).collect(), self.schema_waits.extract_if(.., |_| are_waits_due).collect())
     }
 }
 
@@ -168,7 +196,7 @@ impl std::str::FromStr for StreamCursor {
         let parse = || {
             let (missing_bytes, text): (&[u8], _) = match text.trim().split_at_checked(PREFIX.len())? {
                 (PREFIX, text) => (&[], text),
-                (VERSION_1_PREFIX, text) => (&[0], text),
+                (VERSION_1_PREFIX, text) => (&[0, 0], text),
                 _ => return None,
             };
             let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
@@ -176,7 +204,8 @@ impl std::str::FromStr for StreamCursor {
             let fields = [bytes, missing_bytes].concat();
             let (cursor, []) = postcard::take_from_bytes::<Self>(&fields).ok()? else { return None };
             let is_intact = u32::from_le_bytes(*checksum) == compute_checksum(bytes);
-            (is_intact && cursor.pending.len() <= MAX_PENDING_LEAVES).then_some(cursor)
+            (is_intact && cursor.pending.len() <= MAX_PENDING_LEAVES && cursor.schema_waits.len() <= MAX_SCHEMA_WAITS)
+                .then_some(cursor)
         };
         parse().ok_or_else(|| QueryError::InvalidInput("the cursor is damaged, or is not a stream's cursor".into()))
     }
@@ -216,7 +245,7 @@ mod tests {
     #[test]
     fn forgets_only_the_oldest_reported_leaves() {
         let mut cursor = create_cursor((0..40).map(|index| (index, index % 2 == 0)));
-        let due_leaves = cursor.take_due_leaves(REPORTED_RETRY_INTERVAL_NS);
+        let (due_leaves, _) = cursor.take_due_leaves(REPORTED_RETRY_INTERVAL_NS);
         let expected = Vec::from_iter((0..40).filter(|index| index % 2 == 1 || *index >= 16));
         assert_eq!(Vec::from_iter(due_leaves.iter().map(|leaf| leaf.position.index)), expected);
     }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::Shard;
+use cbb_convert::PayloadFormat;
 use cbb_expiry::ExpirySet;
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    DecodedSegment, Hash, Header, NodeId, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey,
-    Summary, SummaryFlags,
+    DecodedSegment, FindingKind, Hash, Header, NodeId, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord,
+    StreamKey, Summary, SummaryFlags,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::collect_replies;
@@ -47,6 +48,8 @@ pub(crate) struct ScanLeaves {
     pub(super) filter: EventFilter,
     pub(super) min_receipt_ns: i64,
     pub(super) max_bytes: u64,
+    /// Whether to omit the matches in JSON, which an earlier scan has found without a schema.
+    pub(super) omits_json: bool,
 }
 
 /// An entry that matches, or whose expired payload can have matched.
@@ -75,7 +78,29 @@ pub(crate) struct LeafScan {
     /// Whether an up-to-date quorum lacks the rest of an incomplete leaf, or finds it damaged in the archive. In a reply,
     /// whether the replica is certain of that.
     pub(super) is_confirmed: bool,
+    /// Encloses the entries whose payloads a condition cannot read.
+    pub(super) undecodable: Option<SequenceRange>,
+    /// Encloses those that a schema in a hole before them can still make readable. They are not in `undecodable`.
+    pub(super) awaiting_schema: Option<SequenceRange>,
+    /// Whether a hole of the replica can have a schema that changes the result.
+    depends_on_hole: bool,
+    /// The sum of the ends of the schemas that the payloads were read by. A replica with later schemas has a greater one.
+    schema_rank: u64,
+    /// Whether `is_complete` rests on the sequences of the archive, which can be of another branch.
+    is_branch_assumed: bool,
     byte_count: u64,
+}
+
+impl LeafScan {
+    fn has_whole_leaf(&self, is_up_to_date: bool) -> bool {
+        self.is_complete && (is_up_to_date || !self.is_branch_assumed)
+    }
+}
+
+/// Extends `range` over `added`.
+fn enclose_range(range: &mut Option<SequenceRange>, added: SequenceRange) {
+    let known = range.unwrap_or(added);
+    *range = Some(SequenceRange::new(known.first.min(added.first), known.last.max(added.last)));
 }
 
 impl QuorumRead for ScanLeaves {
@@ -123,9 +148,24 @@ impl ScanLeaves {
                 if !filter.matches_header(entry.event_type, entry.zone, pose, flags.urgent) {
                     continue;
                 }
-                let format = schemas.get_format(entry.event_type, sequence);
+                let (format, schema_sequence) = schemas.find_last_format(entry.event_type, sequence);
+                let undecodable_count = match_counts.get_undecodable_count();
                 let values =
                     payload.map(|bytes| filter.match_payload(entry.event_type, bytes, format, &mut match_counts));
+                if payload.is_some() && filter.reads_fields() {
+                    let is_undecodable = match_counts.get_undecodable_count() > undecodable_count;
+                    let is_json = matches!(format, PayloadFormat::Json) && !is_undecodable;
+                    if is_json && self.omits_json {
+                        continue;
+                    }
+                    let has_hole = !is_json && schemas.has_hole(schema_sequence.unwrap_or(0), sequence);
+                    scan.depends_on_hole |= has_hole;
+                    scan.schema_rank = scan.schema_rank.saturating_add(schema_sequence.map_or(0, |first| first + 1));
+                    if is_undecodable && !filter.fields.is_empty() {
+                        let range = if has_hole { &mut scan.awaiting_schema } else { &mut scan.undecodable };
+                        enclose_range(range, SequenceRange::new(sequence, sequence));
+                    }
+                }
                 if let Some(values) = values.unwrap_or_else(|| Some(vec![None; filter.selected_paths.len()])) {
                     let (payload_checksum, fields) = (payload.map(compute_checksum), filter.encode_fields(&values));
                     scan.matches.push(LeafMatch { sequence, hlc, payload_checksum, fields });
@@ -183,13 +223,15 @@ impl Service {
                 store.get_ranges(&stream).iter().filter_map(|range| range.sequences.intersect(&sequences)),
             )
         };
-        let held = list_held();
+        let (held, state) = (list_held(), self.control.get_state());
+        let mut findings = state.findings.iter_robot(stream.robot).map(|record| &record.finding);
+        // The replicas share an archived extent, whose hashes would take a read from the archive.
+        let is_branch_assumed = store.get_archived_sequences(&stream).covers(sequences)
+            && !findings.any(|finding| finding.kind == FindingKind::Fork && finding.chain == Some(stream.chain));
+        drop(findings);
         let is_complete = held.covers(sequences)
             && match last_entry {
-                // The replicas share an archived extent, whose hashes would take a read from the archive.
-                Some((sequence, hash)) if !store.get_archived_sequences(&stream).covers(sequences) => {
-                    store.contains(&stream, sequence, &hash).await?
-                }
+                Some((sequence, hash)) if !is_branch_assumed => store.contains(&stream, sequence, &hash).await?,
                 _ => true,
             };
         let (mut scan, block_filter) = (LeafScan::default(), request.clone());
@@ -204,8 +246,8 @@ impl Service {
             if !selection.is_empty() {
                 let mut records = store.read_selected_records(&stream, selection, usize::MAX).await?.records;
                 records.retain(|record| request.can_match(record.get_summary()));
-                // A robot's live events arrive before its backlog, and a stream cannot wait for that.
-                let schemas = self.load_record_schemas(&request.filter, stream, &records).await?.ignore_holes();
+                let mut schemas = self.load_record_schemas(&request.filter, stream, &records).await?;
+                schemas.ignore_holes(&state.findings.list_lost_sequences(stream.robot, stream.chain));
                 let (request, expiry_set) =
                     (request.clone(), self.control.get_state().select_read_expiries(stream.chain));
                 let find_matches = move || request.find_matches(records, sequences, &expiry_set, &schemas);
@@ -217,7 +259,7 @@ impl Service {
         if !held.subtract(&list_held()).is_empty() {
             return Err(ServiceError::NotHeld);
         }
-        Ok(LeafScan { held_count: held.get_count(), is_complete, is_confirmed: true, ..scan })
+        Ok(LeafScan { held_count: held.get_count(), is_complete, is_confirmed: true, is_branch_assumed, ..scan })
     }
 }
 
@@ -229,9 +271,59 @@ fn count_scanned_leaves(replies: &[Reply]) -> usize {
     replies.iter().map(|(_, (scans, _))| scans.len()).min().unwrap_or(0)
 }
 
+/// One replica's scan of one leaf, and whether that replica is up to date.
+type ReplicaScan<'a> = (&'a LeafScan, bool);
+
+/// Whether no further replica can add to `scans`. `has_quorum` says that they are of an up-to-date quorum.
+fn is_leaf_complete(scans: &[ReplicaScan<'_>], has_quorum: bool) -> bool {
+    scans
+        .iter()
+        .any(|(scan, is_up_to_date)| scan.has_whole_leaf(*is_up_to_date) && (has_quorum || !scan.depends_on_hole))
+}
+
+fn merge_scans(scans: &[ReplicaScan<'_>], has_quorum: bool) -> LeafScan {
+    let is_complete = is_leaf_complete(scans, has_quorum);
+    let mut merged = LeafScan { is_complete, is_confirmed: !is_complete && has_quorum, ..LeafScan::default() };
+    // Of the replicas that can lack a schema, only the one of a quorum that has the latest schemas counts.
+    let rank_scan = |(scan, is_up_to_date): &&ReplicaScan<'_>| {
+        (scan.has_whole_leaf(*is_up_to_date), scan.held_count, !scan.depends_on_hole, scan.schema_rank)
+    };
+    let best = scans.iter().max_by_key(rank_scan).filter(|_| has_quorum).map(|(scan, _)| *scan);
+    for &(scan, _) in scans {
+        merged.next_sequence = merged.next_sequence.into_iter().chain(scan.next_sequence).min();
+        if !scan.depends_on_hole || best.is_some_and(|best| std::ptr::eq(best, scan)) {
+            merged.matches.extend_from_slice(&scan.matches);
+            scan.expired.get_ranges().iter().for_each(|range| merged.expired.insert(*range));
+            scan.undecodable.into_iter().for_each(|range| enclose_range(&mut merged.undecodable, range));
+            merged.awaiting_schema = merged.awaiting_schema.or(scan.awaiting_schema);
+            merged.held_count = merged.held_count.max(scan.held_count);
+        }
+    }
+    merged.matches.retain(|found| merged.next_sequence.is_none_or(|next| found.sequence < next));
+    // One replica can still have a payload that another replica has removed.
+    merged.matches.sort_unstable_by(|left, right| right.cmp(left));
+    merged.matches.dedup_by(|next, found| {
+        (next.sequence, next.hlc) == (found.sequence, found.hlc)
+            && next.payload_checksum.is_none_or(|checksum| Some(checksum) == found.payload_checksum)
+    });
+    merged.matches.reverse();
+    merged
+}
+
+/// Returns the scans of the leaf at `index`, and whether an up-to-date quorum of `shard` is certain of them.
+fn list_leaf_scans<'a>(shard: &Shard, replies: &'a [Reply], index: usize) -> (Vec<ReplicaScan<'a>>, bool) {
+    let has_confirmed = |node| {
+        replies
+            .iter()
+            .any(|(sender, (scans, is_up_to_date))| *sender == node && *is_up_to_date && scans[index].is_confirmed)
+    };
+    let scans = replies.iter().map(|(_, (scans, is_up_to_date))| (&scans[index], *is_up_to_date));
+    (scans.collect(), list_replica_sets(shard).iter().all(|set| has_quorum(set, has_confirmed)))
+}
+
 impl ShardClient {
     /// Returns a scan of each of the first leaves of `request`, or none if no replica of `shard` answers.
-    /// It asks one replica, and the others only while a leaf is incomplete.
+    /// It asks one replica, and the others only while a leaf is incomplete or its schema can be missing.
     pub(super) async fn scan_leaves(&self, shard: &Shard, request: ScanLeaves) -> Vec<LeafScan> {
         let (request, mut nodes) = (&self.address_shard(shard, request), Vec::from_iter(shard.list_nodes()));
         self.cluster.sort_by_preference(&mut nodes);
@@ -242,36 +334,51 @@ impl ShardClient {
             }
         };
         let is_sufficient = |replies: &[Reply]| {
-            (0..count_scanned_leaves(replies))
-                .all(|index| replies.iter().any(|(_, (scans, _))| scans[index].is_complete))
+            let mut leaves = (0..count_scanned_leaves(replies)).map(|index| list_leaf_scans(shard, replies, index));
+            leaves.all(|(scans, has_quorum)| is_leaf_complete(&scans, has_quorum))
         };
         let replies = collect_replies(&nodes, 1, HEDGE_DELAY, call, is_sufficient).await;
-        let merge_scans = |index: usize| {
-            let mut merged = LeafScan::default();
-            for scan in replies.iter().map(|(_, (scans, _))| &scans[index]) {
-                merged.matches.extend_from_slice(&scan.matches);
-                scan.expired.get_ranges().iter().for_each(|range| merged.expired.insert(*range));
-                merged.held_count = merged.held_count.max(scan.held_count);
-                merged.is_complete |= scan.is_complete;
-                merged.next_sequence = merged.next_sequence.into_iter().chain(scan.next_sequence).min();
-            }
-            merged.matches.retain(|found| merged.next_sequence.is_none_or(|next| found.sequence < next));
-            // One replica can still have a payload that another replica has removed.
-            merged.matches.sort_unstable_by(|left, right| right.cmp(left));
-            merged.matches.dedup_by(|next, found| {
-                (next.sequence, next.hlc) == (found.sequence, found.hlc)
-                    && next.payload_checksum.is_none_or(|checksum| Some(checksum) == found.payload_checksum)
-            });
-            merged.matches.reverse();
-            let has_confirmed = |node| {
-                replies.iter().any(|(sender, (scans, is_up_to_date))| {
-                    *sender == node && *is_up_to_date && scans[index].is_confirmed
-                })
-            };
-            merged.is_confirmed =
-                !merged.is_complete && list_replica_sets(shard).iter().all(|set| has_quorum(set, has_confirmed));
-            merged
-        };
-        (0..count_scanned_leaves(&replies)).map(merge_scans).collect()
+        let leaves = (0..count_scanned_leaves(&replies)).map(|index| list_leaf_scans(shard, &replies, index));
+        leaves.map(|(scans, has_quorum)| merge_scans(&scans, has_quorum)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_scan(match_sequence: u64, schema_rank: u64) -> LeafScan {
+        let matches = vec![LeafMatch { sequence: match_sequence, hlc: 0, payload_checksum: None, fields: None }];
+        LeafScan {
+            matches,
+            schema_rank,
+            held_count: 9,
+            is_complete: true,
+            depends_on_hole: true,
+            ..LeafScan::default()
+        }
+    }
+
+    fn summarize_scans(scans: &[ReplicaScan<'_>], has_quorum: bool) -> (bool, Vec<u64>) {
+        let merged = merge_scans(scans, has_quorum);
+        (merged.is_complete, merged.matches.iter().map(|found| found.sequence).collect())
+    }
+
+    #[test]
+    fn replica_that_can_lack_a_schema_decides_nothing_alone() {
+        let (outdated, current) = (create_scan(5, 1), create_scan(6, 3));
+        let without_hole = LeafScan { depends_on_hole: false, ..create_scan(7, 4) };
+        assert_eq!(summarize_scans(&[(&outdated, true)], false), (false, vec![]));
+        assert_eq!(summarize_scans(&[(&current, true), (&outdated, true)], true), (true, vec![6]));
+        assert_eq!(summarize_scans(&[(&outdated, false), (&without_hole, false)], false), (true, vec![7]));
+    }
+
+    #[test]
+    fn copying_replica_does_not_take_the_archive_for_the_leaf() {
+        let scan = LeafScan { is_complete: true, is_branch_assumed: true, ..LeafScan::default() };
+        assert_eq!(
+            [false, true].map(|is_up_to_date| is_leaf_complete(&[(&scan, is_up_to_date)], false)),
+            [false, true]
+        );
     }
 }

@@ -10,6 +10,7 @@ mod cursor;
 mod delivery;
 mod leaf_scan;
 mod reported_losses;
+mod schema_waits;
 mod selection;
 mod shard_reader;
 
@@ -80,7 +81,7 @@ pub struct StreamBatch {
     pub cursor: StreamCursor,
     /// Whether the next read has work without a new entry in the log.
     pub has_more: bool,
-    /// How many shards or ranges wait for replicas. The cursor keeps them, and later reads repeat them.
+    /// How many shards or ranges wait for replicas or a schema. The cursor keeps them, and later reads repeat them.
     pub delayed_count: usize,
 }
 
@@ -114,9 +115,13 @@ impl ScopedEngine {
         log: &Transparency,
         from_ns: Option<i64>,
     ) -> Result<StreamCursor, QueryError> {
-        let state = self.start_stream_session().await?.state;
+        let session = self.start_stream_session().await?;
+        let state = session.state.clone();
         let Some(from_ns) = from_ns else {
-            return Ok(StreamCursor::new(&state, state.transparency.frontier.get_size(), log.get_time()));
+            // What a shard without a quorum has received so far is saved only later.
+            let has_stalled_shard = state.shards.iter().any(|shard| session.lacks_quorum(shard.id));
+            let min_receipt_ns = if has_stalled_shard { 0 } else { log.get_time() };
+            return Ok(StreamCursor::new(&state, state.transparency.frontier.get_size(), min_receipt_ns));
         };
         let index = log.find_index_before(&state, from_ns.saturating_sub(CLOCK_MARGIN_NS)).await?;
         // The first batch reports each rollback, restore and loss since `from_ns`.
@@ -150,10 +155,13 @@ impl ScopedEngine {
         let mut gaps = list_reported_losses(state, &selection, &cursor);
         gaps.extend(account_for_lost_history(log, state, &mut cursor).await?);
 
-        cursor.advance_to_head(state, &selection.list_shards(state));
-        let due_leaves = cursor.take_due_leaves(session.get_time());
+        let mut delayed_shards = selection.list_shards(state);
+        cursor.advance_to_head(state, &delayed_shards);
+        // A shard that is cut off can save events, and adds none of them to the log.
+        delayed_shards.retain(|shard| session.lacks_quorum(*shard));
+        let (due_leaves, due_waits) = cursor.take_due_leaves(session.get_time());
         let shards = Vec::from_iter(cursor.shards.drain(..cursor.shards.len().min(MAX_SHARDS_PER_BATCH)));
-        let (mut events, mut has_more, mut delayed_count) = (Vec::new(), !cursor.shards.is_empty(), 0);
+        let (mut events, mut has_more) = (Vec::new(), !cursor.shards.is_empty());
         let reader = ShardReader {
             session: &session,
             log,
@@ -164,19 +172,28 @@ impl ScopedEngine {
         };
         let reads = Vec::from_iter(shards.into_iter().map(|(shard, position)| reader.read_shard(shard, position)));
         let retries = Vec::from_iter(due_leaves.into_iter().map(|leaf| reader.retry_leaf(leaf)));
-        let (retry_outputs, outputs): (Vec<ShardOutput>, Vec<ShardOutput>) = futures::join!(
+        let waits = Vec::from_iter(due_waits.into_iter().map(|wait| reader.retry_schema_wait(wait)));
+        let (wait_outputs, retry_outputs, outputs): (Vec<ShardOutput>, Vec<ShardOutput>, Vec<ShardOutput>) = futures::join!(
+            futures::stream::iter(waits).buffered(MAX_CONCURRENT_SHARDS).collect(),
             futures::stream::iter(retries).buffered(MAX_CONCURRENT_SHARDS).collect(),
             futures::stream::iter(reads).buffered(MAX_CONCURRENT_SHARDS).collect()
         );
-        for output in retry_outputs.into_iter().chain(outputs) {
-            has_more |= output.remainder.is_some() && !output.is_delayed;
-            delayed_count += usize::from(output.is_delayed);
+        for output in wait_outputs.into_iter().chain(retry_outputs).chain(outputs) {
+            has_more |= output.has_more || (output.remainder.is_some() && !output.is_delayed);
+            if output.has_more {
+                cursor.retry_time_ns = 0;
+            }
+            delayed_shards.extend(output.remainder.filter(|_| output.is_delayed).map(|(shard, _)| shard));
+            gaps.extend(
+                cursor.add_schema_waits(output.schema_waits).iter().filter_map(|wait| wait.describe_gap(state)),
+            );
             events.extend(output.events);
             gaps.extend(output.gaps);
             cursor.shards.extend(output.remainder);
             cursor.pending.extend(output.pending);
         }
-        delayed_count += cursor.pending.iter().filter(|leaf| !leaf.is_reported).count();
+        let pending_count = cursor.pending.iter().filter(|leaf| !leaf.is_reported).count();
+        let delayed_count = delayed_shards.len() + pending_count + cursor.schema_waits.len();
         events.sort_by_key(|event| event.hlc);
         Ok(StreamBatch { events, gaps, cursor, has_more, delayed_count })
     }

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cbb_api::stream::{GapReason, StreamGap};
 use cbb_api::window::format_time;
-use cbb_control_state::{QUORUM_SIZE, Robot};
+use cbb_control_state::Robot;
 use cbb_format::{SequenceRange, SequenceSet, ShardId, StreamKey};
 use cbb_transparency::{LoggedTree, LostTrees, Transparency};
 use futures::future::join_all;
 
-use super::cursor::{LeafPosition, PendingLeaf};
+use super::cursor::{LeafPosition, PendingLeaf, SchemaWait};
 use super::delivery::LeafMatches;
 use super::leaf_scan::{LeafRange, LeafScan, ScanLeaves};
 use super::selection::StreamSelection;
@@ -37,6 +37,9 @@ pub(super) struct ShardOutput {
     pub(super) events: Vec<StreamEvent>,
     pub(super) gaps: Vec<StreamGap>,
     pub(super) pending: Vec<PendingLeaf>,
+    pub(super) schema_waits: Vec<SchemaWait>,
+    /// Whether the next batch can continue one of `schema_waits`.
+    pub(super) has_more: bool,
     /// The shard's next leaf, unless the shard has reached the head of the log.
     pub(super) remainder: Option<(ShardId, LeafPosition)>,
     /// Whether `remainder` waits for replicas.
@@ -119,14 +122,11 @@ impl ShardReader<'_> {
 
     /// Returns the first tree of `shard` from `index` on. It fails if a retry can succeed.
     async fn read_tree(&self, shard: ShardId, index: u64) -> Result<Option<LoggedTree>, ()> {
-        let (state, cluster) = (&self.session.state, &self.session.shards.cluster);
         // The timeouts of a warehouse that is cut off would delay every batch.
-        let is_usable = |node: &_| cluster.control.is_node_live(*node) || cluster.control.is_declared_lost(*node);
-        let nodes = state.shards.get(shard).map(|shard| shard.list_nodes());
-        if nodes.is_some_and(|nodes| nodes.into_iter().filter(is_usable).count() < QUORUM_SIZE) {
+        if self.session.lacks_quorum(shard) {
             return Err(());
         }
-        let result = self.log.read_next_tree(state, shard, index, self.min_receipt_ns).await;
+        let result = self.log.read_next_tree(&self.session.state, shard, index, self.min_receipt_ns).await;
         result.map_err(|error| tracing::debug!(%shard, %error, "an event stream waits for a shard tree"))
     }
 
@@ -176,7 +176,8 @@ impl ShardReader<'_> {
         let max_bytes = max_bytes / groups.len().max(1) as u64;
         let calls = Vec::from_iter(groups.into_iter().map(|(shard, group)| async move {
             let (leaves, filter) = (group.into_iter().map(|(_, range)| range).collect(), self.selection.events.clone());
-            let request = ScanLeaves { leaves, filter, min_receipt_ns: self.min_receipt_ns, max_bytes };
+            let request =
+                ScanLeaves { leaves, filter, min_receipt_ns: self.min_receipt_ns, max_bytes, omits_json: false };
             (shard.id, client.scan_leaves(shard, request).await.into_iter())
         }));
         let mut scans = BTreeMap::from_iter(join_all(calls).await);
@@ -242,6 +243,10 @@ impl ShardReader<'_> {
             if let Some(delivery) = delivery {
                 add_missing(GapReason::Expired, scan.expired.get_ranges());
                 add_missing(GapReason::Expired, delivery.expired.get_ranges());
+                add_missing(GapReason::Undecodable, scan.undecodable.as_slice());
+                output
+                    .schema_waits
+                    .extend(scan.awaiting_schema.map(|sequences| SchemaWait { stream: range.stream, sequences }));
                 output.events.extend(delivery.events);
             }
         }
@@ -262,11 +267,17 @@ fn describe_lost_trees(lost_trees: &LostTrees, time_ns: i64, min_receipt_ns: i64
     StreamGap { from: Some(from), to: Some(to), ..StreamGap::new(GapReason::LogUnreadable, message) }
 }
 
-fn describe_missing_entries(reason: GapReason, robot: &Robot, stream: StreamKey, sequences: &SequenceSet) -> StreamGap {
+pub(super) fn describe_missing_entries(
+    reason: GapReason,
+    robot: &Robot,
+    stream: StreamKey,
+    sequences: &SequenceSet,
+) -> StreamGap {
     let ranges = sequences.get_ranges();
     let (first, last) = (ranges[0].first, ranges[ranges.len() - 1].last);
     let cause = match reason {
         GapReason::Expired => "retention has deleted events or payloads that can have matched",
+        GapReason::Undecodable => "no field could be read from payloads that are not JSON and fit no saved ROS schema",
         _ => "the log lists events that no replica holds intact",
     };
     StreamGap {

@@ -51,6 +51,10 @@ impl FieldStatistics {
         self.deferred_count += 1;
     }
 
+    pub(crate) fn get_undecodable_count(&self) -> u64 {
+        self.undecodable_count
+    }
+
     pub(crate) fn has_unread_payloads(&self) -> bool {
         self.undecodable_count + self.deferred_count > 0
     }

@@ -46,21 +46,24 @@ impl SchemaHistory {
         Self { default_format: PayloadFormat::Unknown, ..Self::default() }
     }
 
-    /// Assumes that no missing entry has replaced a schema. A payload that does not fit its schema is still undecodable.
-    pub(crate) fn ignore_holes(self) -> Self {
-        Self { held: [SequenceRange::ALL].into_iter().collect(), ..self }
+    /// Returns the format by the last stored schema before `sequence`, whatever is missing since, and that schema's sequence.
+    pub(crate) fn find_last_format(&self, event_type: &str, sequence: u64) -> (&PayloadFormat, Option<u64>) {
+        let versions = self.formats.get(event_type).map_or(&[][..], Vec::as_slice);
+        find_last_entry(versions, sequence)
+            .map_or((&self.default_format, None), |entry| (&entry.format, Some(entry.sequence)))
+    }
+
+    /// Counts `sequences` as no hole, because no upload will fill them.
+    pub(crate) fn ignore_holes(&mut self, sequences: &SequenceSet) {
+        sequences.get_ranges().iter().for_each(|range| self.held.insert(*range));
     }
 
     /// Returns the format of the payload of the entry at `sequence`, which has `event_type`.
     pub(crate) fn get_format(&self, event_type: &str, sequence: u64) -> &PayloadFormat {
-        let versions = self.formats.get(event_type).map_or(&[][..], Vec::as_slice);
-        match find_last_entry(versions, sequence) {
-            None => &self.default_format,
+        match self.find_last_format(event_type, sequence) {
             // JSON describes itself, so a replaced schema cannot give a wrong value.
-            Some(entry) if matches!(entry.format, PayloadFormat::Ros(_)) && self.has_hole(entry.sequence, sequence) => {
-                &PayloadFormat::Unknown
-            }
-            Some(entry) => &entry.format,
+            (PayloadFormat::Ros(_), Some(first)) if self.has_hole(first, sequence) => &PayloadFormat::Unknown,
+            (format, _) => format,
         }
     }
 

@@ -73,6 +73,7 @@ impl Deliveries {
                 }
                 // A replica can log entries that are never acknowledged, and then lose its disk.
                 GapReason::Absent => true,
+                GapReason::Undecodable => false,
             };
             has_cause.then_some(()).ok_or_else(|| format!("nothing has caused {gap:?}"))?;
             truth.count("stream gaps", 1);
@@ -91,6 +92,7 @@ impl Deliveries {
             let get_time = |text: &Option<String>| parse_time(text.as_ref().expect("the gap has a period")).unwrap();
             match gap.reason {
                 GapReason::Expired => has_sequence && truth.can_lack_header(event),
+                GapReason::Undecodable => false,
                 GapReason::Absent | GapReason::RecorderLoss => has_sequence && has_disaster,
                 GapReason::Restored | GapReason::LogUnreadable => {
                     get_time(&gap.from) <= saved_at + ACKNOWLEDGEMENT_DELAY_NS && event.time <= get_time(&gap.to)
