@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
+use cbb_api::degradation::Degradation;
 use cbb_api::query::{DEFAULT_SEARCH_LIMIT, SearchRequest, SearchResponse, SelectionRequest};
 use cbb_api::scan::ScanRequest;
 use cbb_evidence::Selection;
@@ -127,12 +128,11 @@ async fn scan_events(
         let queries = principal.open_queries(&state);
         let slot = queries.admit_scan()?;
         try_join_all(sites.iter().map(|site| state.record_audit(&principal, "scan", Some(site), &request))).await?;
-        let body = queries.scan(slot, search, request.payload.unwrap_or(request.select.is_empty())).await;
+        let result = queries.scan(slot, search, request.payload.unwrap_or(request.select.is_empty())).await;
         // The scan has brought this node's registry up to date.
         if time_zones.keys().eq(&sites) && list_time_zones(&state, &principal, &request.selection) == time_zones {
-            return Ok(
-                ([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], Body::from_stream(body?)).into_response()
-            );
+            let ((body, degradation), headers) = (result?, [(CONTENT_TYPE, "application/vnd.apache.arrow.stream")]);
+            return Ok((headers, degradation.map(Degradation::to_headers), Body::from_stream(body)).into_response());
         }
     }
 }

@@ -100,6 +100,17 @@ async fn list_fails_over_from_an_isolated_node_and_warns_without_a_leader() {
 }
 
 #[tokio::test]
+async fn scan_fails_over_from_an_isolated_node() {
+    let (cluster, start) = (start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await, Timestamp::now());
+    crate::node_faults::cut_links(&cluster, 0, &[1, 2]);
+    crate::harness::wait_until_settled(&cluster, &[1, 2]).await;
+    crate::robot_session::enroll_robot(&cluster, "cart").await;
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    let output = cluster.run(&format!("scan {}", crate::robot_session::select_since(start))).await;
+    assert_eq!(output.parse_json_lines().len(), 1);
+}
+
+#[tokio::test]
 async fn node_that_is_catching_up_searches_every_site_and_reads_local_time() {
     const MARGIN: jiff::SignedDuration = jiff::SignedDuration::from_secs(1);
     let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &[]).await;

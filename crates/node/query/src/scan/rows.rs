@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_api::degradation::Degradation;
 use cbb_convert::{END_OF_BATCHES, ScanColumns};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::mpsc;
@@ -54,9 +55,21 @@ impl ScopedEngine {
     }
 
     /// Starts streaming every match of `search`, which must count by no field. It has no timeout. Dropping the body ends the scan.
-    pub async fn scan(&self, ScanSlot(lease): ScanSlot, search: Search, has_payload: bool) -> Result<Body, QueryError> {
+    /// It also returns what the node is known to lack at the start, for which a client asks another node.
+    pub async fn scan(
+        &self,
+        ScanSlot(lease): ScanSlot,
+        search: Search,
+        has_payload: bool,
+    ) -> Result<(Body, Option<Degradation>), QueryError> {
         let session = self.start_lookup_session().await;
         let sites = session.create_site_filters(&search).await?;
+        let state = &session.state;
+        let site_ids = sites.iter().filter_map(|site| Some(state.sites.get_by_name(&site.name)?.id));
+        let has_quorum =
+            site_ids.flat_map(|id| state.shards.iter_site(id)).all(|shard| !session.lacks_quorum(shard.id));
+        let degradation = Degradation { has_quorum, registry_version: state.registry_version };
+        let degradation = (!session.is_state_confirmed || !has_quorum).then_some(degradation);
         let columns = ScanColumns { paths: sites[0].filter.selected_paths.clone(), has_payload, ..Default::default() };
         let [schema, empty_batch] = columns.encode_empty_stream().map(Bytes::from);
         let ((sender, receiver), engine) = (mpsc::channel(1), self.clone());
@@ -67,7 +80,7 @@ impl ScopedEngine {
             let batch = tokio::time::timeout(KEEPALIVE_INTERVAL, receiver.recv()).await;
             Some((Ok(batch.unwrap_or(Some(empty_batch.clone()))?), (receiver, empty_batch)))
         });
-        Ok(start_body(stream::iter([Ok(schema)]).chain(batches).chain(stream::once(trailer)), lease))
+        Ok((start_body(stream::iter([Ok(schema)]).chain(batches).chain(stream::once(trailer)), lease), degradation))
     }
 
     /// Sends the record batches, and returns the bytes that follow them.
