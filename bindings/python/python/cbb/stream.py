@@ -56,7 +56,7 @@ class EventStream:
             if self._batch.is_idle:
                 self.close()
                 if self._batch.delayed_count:
-                    message = "some events are delayed until replicas or schemas arrive; resume later"
+                    message = "some events are delayed by replicas or schemas; resume later"
                     warnings.warn(message, RuntimeWarning, stacklevel=2)
                 raise StopIteration
             if not self._unread_batches:
