@@ -56,7 +56,8 @@ async fn applies_to_late_events_and_keeps_the_payloads_before_their_entries() {
     assert_eq!(erase(&cluster, &selection).await["erased_events"], 2);
     assert_eq!(count_unselected().await, 5);
 
-    let later = create_late_frame(start);
+    // An event within the span that the first late one has declared would have no lower bound, and be in no earlier window.
+    let later = create_late_frame(start - UNREAD_DISTANCE);
     agent.save_event(later.clone()).await;
     wait_for_purge(&cluster, &[later]).await;
     assert_eq!(count_unselected().await, 5);
