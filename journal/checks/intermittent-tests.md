@@ -12,6 +12,8 @@ A fast machine has races of its own, and that setting showed two that no load di
 | 3 | The first 370 end-to-end tests, in memory | 6 | 3. Two read newer fixtures than their executable knew. `outage_is_reported_and_stops_neither_restarts_nor_recording` exported a bundle with an unlogged range. Inferred: it reached the robot's later runs. The test now waits until those are logged |
 | 4 | The last 344 end-to-end tests, in memory | 8 | None |
 | 5 | The 9 tests of the model, on 4 cores | 1 | None |
+| 6 | The 66 tests of storage and of the transparency log | 6 | None |
+| 7 | The first 414 of 1,735, in memory; then it was stopped | 10 | 3. The journal's index lacked files, and the two simulation tests below failed |
 
 Two simulation tests failed after unrelated changes: `replica_with_a_slow_disk_gets_no_part` and `only_a_distant_client_opens_connections_beside_the_plan_of_a_large_answer`.
 Both need an answer in parts, which takes over 20,000 streamed entries, and their burst had 27,000 events. Bursts of up to 1.6 s failed both, and those from 1.8 s passed both.
@@ -30,3 +32,12 @@ Each of these ran 12 times, four at once on two cores, without a failure.
 | `earlier_window_is_exported_in_a_witness_outage_after_a_relay_starts_on_a_long_uptime` | Not reproduced, and its cause is unknown. It uses the stricter `close_window` |
 
 The test of the log's queue passed 100 runs.
+
+## A run of CI beside other builds
+
+Five of 1,795 Rust tests failed. Two were the simulation tests above, and one found files that the journal's index lacked.
+
+| Test | Cause |
+|---|---|
+| `records_who_queried_and_exported_also_without_a_raft_majority` | The log had `token.create` twice. Inferred: the client had also sent it to a second node, which is documented. The test now allows one entry for each action and node |
+| `import_withholds_and_then_expires_what_an_unknown_hold_does_not_cover` | Not traced. After the deferral had ended, an expired payload of a robot outside the hold was served |

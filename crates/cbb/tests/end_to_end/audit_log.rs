@@ -39,6 +39,17 @@ async fn wait_until_copies_equal(paths: &[PathBuf], expected: &str) {
     wait_until("all copies are equal", are_equal).await;
 }
 
+/// Returns the actions of `entries`, which were each requested once, and asserts that no node has recorded one twice.
+/// A client also sends its request to another node if the first is slow, and both record it.
+fn list_requested_actions(entries: &Value) -> Vec<&str> {
+    let (mut actions, mut records) = (Vec::new(), std::collections::BTreeSet::new());
+    for (action, node) in list_field(entries, "action").into_iter().zip(list_field(entries, "node")) {
+        assert!(records.insert((action, node)), "{node} has recorded {action} twice: {entries}");
+        actions.extend((!actions.contains(&action)).then_some(action));
+    }
+    actions
+}
+
 #[tokio::test]
 async fn records_who_queried_and_exported_also_without_a_raft_majority() {
     let cluster = TestCluster::start().await;
@@ -53,15 +64,17 @@ async fn records_who_queried_and_exported_also_without_a_raft_majority() {
     cluster.run(&format!("query {SELECTION} --config alice.toml")).await.assert_success();
     let output = cluster.run("audit --user alice --format json").await.assert_error(3, "node-2, node-3 did not answer");
     let entries = serde_json::from_str::<Value>(&output.stdout).unwrap()["entries"].take();
-    assert_eq!(list_field(&entries, "action"), ["export", "query"]);
-    assert_eq!(entries[1]["committed"], false);
+    assert_eq!(list_requested_actions(&entries), ["export", "query"]);
+    assert_eq!(entries.as_array().unwrap().last().unwrap()["committed"], false);
 
     // The only copy of the last entry must survive its writer's crash, and then its disk.
     cluster.nodes.kill_node(0).await.unwrap();
     cluster.run(START).await.assert_success();
     let entries = wait_until_committed(&cluster).await;
-    assert_eq!(list_field(&entries, "action"), ["site.create", "robot.enroll", "token.create", "export", "query"]);
-    let file_name = format!("audit/{}.log", entries[4]["chain"].as_str().unwrap());
+    assert_eq!(list_requested_actions(&entries), ["site.create", "robot.enroll", "token.create", "export", "query"]);
+    let last_entries = entries.as_array().unwrap().last_chunk::<2>().unwrap();
+    assert_eq!(last_entries[1]["action"], "query");
+    let file_name = format!("audit/{}.log", last_entries[1]["chain"].as_str().unwrap());
     let paths = [0, 1, 2].map(|index| cluster.nodes.get_node_data_directory(index).join(&file_name));
     let [original, copies @ ..] = paths.map(|path| std::fs::read(path).ok());
     assert!(copies.contains(&original), "an entry was committed with one copy");
@@ -74,10 +87,7 @@ async fn records_who_queried_and_exported_also_without_a_raft_majority() {
     assert_eq!(wait_until_committed(&cluster).await, entries);
 
     let newest = cluster.run("audit --limit 2 --format json").await.parse_json();
-    assert_eq!(
-        (list_field(&newest["entries"], "action"), &newest["truncated"]),
-        (vec!["export", "query"], &true.into())
-    );
+    assert_eq!((&newest["entries"], &newest["truncated"]), (&Value::from(&last_entries[..]), &true.into()));
     cluster.run("audit --from yesterday").await.assert_error(2, "RFC 3339");
 }
 
