@@ -189,6 +189,7 @@ The [docs](../docs/README.md) describe the current product, and the [known issue
 - [The reproduction scripts and the changed tests of 0.4.0](checks/reproduction-scripts.md)
 - [An independent check of the last mechanisms of 0.4.0](checks/mechanisms-of-release-0.4.md)
 - [Erasure, suspensions, split cells and the recovery of cases](checks/erasure-suspension-cases.md)
+- [Repeated runs of the tests](checks/intermittent-tests.md)
 
 ## Bugs
 

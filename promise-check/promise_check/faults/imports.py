@@ -56,9 +56,7 @@ def _import_and_remove(target: Target, lost_nodes: list[Node], fault_start: int)
     started = time.time_ns()
     call, report = cluster.run_once_as_administrator("node", "import", directory)
     if call.status != 0:
-        # The run fails, but continues with the remedy of K34 in docs/known-issues.md.
         target.history.append(Failure(call.finished, call.describe_exit()))
-        _remove_nodes(target, lost_nodes)
     # docs/operations.md: an import can be repeated.
     cluster.run_as_administrator("node", "import", directory)
     finished = time.time_ns()
