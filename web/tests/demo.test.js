@@ -159,6 +159,7 @@ describe("the demo's collision", () => {
     await timeline.locator("canvas").click({ position: brake });
     await waitForText(page, '"distance_m": 1.9');
     const [brakeError] = clockErrors.filter(({ type }) => type === "brake");
+    assert.ok(brakeError.bounds[1] < 0, `bounds: ${brakeError.bounds}`);
     await waitForText(page, describeClockError(brakeError.bounds));
     assert.deepEqual(await listEventTypes(page, "Reacted to"), ["reverse", "obstacle_warning"]);
     const ancestors = (await listEventTypes(page, "What led to it")).filter((type) => !ROUTINE_TYPES.includes(type));

@@ -126,6 +126,7 @@ def wait_until_covered(fleet: Fleet, send_states: Callable[[], object] = lambda:
         instant = datetime.now(UTC)
         result = wait_for_answer(fleet, instant, send_states)
         assert result.summary["coverage_final"] == dict.fromkeys(result.covered, False)
+        assert all(warning["kind"] != "coverage_not_final" for warning in result.warnings)
         return instant if result.covered else None
 
     return wait_until("the bridge is covered", probe_instant)

@@ -103,6 +103,7 @@ mod tests {
         lines.iter().for_each(|line| (&queue).write_all(line).unwrap());
         assert!(!queue.wait_until_empty(Duration::ZERO));
         let queued_line_count = MAX_QUEUED_BYTES.div_ceil(lines[0].len());
+        assert!((1_000..3_000).contains(&queued_line_count));
         assert_eq!(queue.0.0.lock().dropped_line_count, (lines.len() - queued_line_count) as u64);
 
         assert_eq!(writes.recv().unwrap(), b"first\n");

@@ -218,11 +218,14 @@ async fn hold_keeps_the_next_pose_of_each_vehicle_of_a_bridge() {
 
 /// Holds `selection`, deletes all else, and asserts that the revoked `cart` keeps its event and its reason.
 async fn assert_held_window_stays_not_sealed(cluster: &TestCluster, selection: &str) {
-    // Otherwise the hold would wait for its seal, and keep all earlier entries.
-    cluster.run("robot retire cart").await.assert_success();
     cluster.run(&format!("hold create claim {selection}")).await.assert_success();
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
-    assert!(run_job(cluster, "retention apply", "deleted_entries").await > 0);
+    // Until the retirement, the hold waits for the robot's seal.
+    let mut deleted_count = run_job(cluster, "retention apply", "deleted_entries").await;
+    assert_eq!(list_reasons(&run_query(cluster, selection).await), ["cart not_sealed"]);
+    cluster.run("robot retire cart").await.assert_success();
+    deleted_count += run_job(cluster, "retention apply", "deleted_entries").await;
+    assert!(deleted_count > 0);
     let answer = run_query(cluster, selection).await;
     assert_eq!(list_types(&answer["events"]), ["brake"]);
     assert_eq!(list_reasons(&answer), ["cart not_sealed"]);

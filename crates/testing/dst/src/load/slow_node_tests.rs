@@ -136,7 +136,7 @@ async fn start_load(simulation: &mut Simulation, burst: std::ops::RangeInclusive
 /// Asserts that `percent` of the requests end within `limit`.
 fn check_latencies(slowness: Slowness, percent: usize, limit: Duration) {
     let outcome = run_schedule(SEED, Variant::default(), Setup::default(), async move |simulation| {
-        let mut load = start_load(simulation, BURST).await;
+        let mut load = start_load(simulation, LONG_BURST).await;
         for slowness in [None, Some(slowness)] {
             let latencies = measure_latencies(simulation, &mut load, slowness).await;
             let get_percentile = |percent: usize| latencies[(latencies.len() - 1) * percent / 100];
