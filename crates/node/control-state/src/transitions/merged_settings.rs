@@ -23,7 +23,11 @@ const MAX_ALIAS_PREFIX_BYTES: usize = 90;
 enum ChangeOrder {
     Earlier,
     Later,
-    Concurrent { is_later: bool },
+    Concurrent {
+        is_later: bool,
+    },
+    /// An earlier release has stamped nothing, so either history can have changed the setting.
+    Unknown,
 }
 
 impl ChangeOrder {
@@ -36,7 +40,13 @@ impl ChangeOrder {
                 Ordering::Equal => is_later && own != other,
                 ordering => ordering.is_gt(),
             },
+            Self::Unknown => get_rank(other) > get_rank(own),
         }
+    }
+
+    /// Ranks an optional value. Its absence wins only if that is known to be a removal.
+    fn rank_absence<T>(self) -> impl Fn(&Option<T>) -> bool {
+        move |value| value.is_none() != (self == Self::Unknown)
     }
 
     /// Returns the commands that replace `own` with `other`, or `None` if `own` wins.
@@ -172,7 +182,7 @@ impl ControlState {
             (false, false) if is_same_history() && !is_later => ChangeOrder::Earlier,
             (false, false) => ChangeOrder::Concurrent { is_later },
             (true, false) => ChangeOrder::Later,
-            (true, true) if is_later => ChangeOrder::Later,
+            (true, true) if is_later => ChangeOrder::Unknown,
             (_, true) => ChangeOrder::Earlier,
         }
     }
@@ -209,7 +219,7 @@ impl ControlState {
             }
             Setting::NodeLabel(id, key) => {
                 let (own, old) = self.find_same_member(other, *id)?;
-                order.replace_value((own.labels.get(key), old.labels.get(key)), Option::is_none, |value| {
+                order.replace_value((own.labels.get(key), old.labels.get(key)), order.rank_absence(), |value| {
                     Command::Import(ImportCommand::SetNodeLabel { node: *id, key: key.clone(), value: value.cloned() })
                 })
             }
@@ -255,7 +265,7 @@ impl ControlState {
             }
             Setting::Witness(name) => {
                 let (own, old) = (self.find_witness(name), other.find_witness(name));
-                let mut commands = order.replace_value((own, old), Option::is_none, |witness| {
+                let mut commands = order.replace_value((own, old), order.rank_absence(), |witness| {
                     let create_removal = || LogSettingsChange::RemoveWitness { name: name.clone() };
                     create_log_command(witness.cloned().map_or_else(create_removal, LogSettingsChange::SetWitness))
                 })?;
@@ -275,7 +285,7 @@ impl ControlState {
             ),
             Setting::TimestampService => order.replace_value(
                 (own_log.timestamp_service.as_ref(), other_log.timestamp_service.as_ref()),
-                Option::is_none,
+                order.rank_absence(),
                 |service| create_log_command(LogSettingsChange::SetTimestampService(service.cloned())),
             ),
             Setting::WebhookOrigin(origin) => order.replace_value(
@@ -299,7 +309,7 @@ impl ControlState {
             let name = witness.key.name();
             let (own, old) = (self.find_witness(name), other.find_witness(name));
             let order = self.compare_changes(other, &Setting::Witness(name.to_owned()));
-            own != old && order.selects_other(&own, &old, Option::is_none)
+            own != old && order.selects_other(&own, &old, order.rank_absence())
         })
     }
 

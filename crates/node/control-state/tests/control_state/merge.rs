@@ -487,3 +487,22 @@ fn merged_removal_revokes_the_key_and_leaves_the_replicas_until_an_operator_canc
     import_disk(&mut own, &lost, false);
     assert!(!own.is_node_key_revoked(node.id, node.key.public_key));
 }
+
+#[test]
+fn import_undoes_no_setting_that_an_earlier_release_has_left_without_a_stamp() {
+    let common = create_common_history().state;
+    let [mut own, mut lost] = [1000, 2000].map(|next_id| History::new(common.clone(), next_id));
+    let own_registers = [Register::TimeZone, Register::Label(0), Register::Witness(0)];
+    let lost_registers = [Register::Label(1), Register::Witness(1)];
+    own_registers.into_iter().for_each(|register| own.perform_act(Act::Set(register, 1)));
+    lost_registers.into_iter().for_each(|register| lost.perform_act(Act::Set(register, 1)));
+    // The fields up to `lineage`, which have no stamp.
+    let [mut merged, lost] = [own, lost].map(|history| {
+        let bytes = postcard::to_stdvec(&history.state).unwrap();
+        ControlState::from(postcard::from_bytes::<TruncatedState<21>>(&bytes).unwrap())
+    });
+    import_disk(&mut merged, &lost, false);
+    for register in own_registers.into_iter().chain(lost_registers) {
+        assert_eq!(read_register(&merged, register), [1], "{register:?}");
+    }
+}
