@@ -10,7 +10,7 @@ zone and labels, tokens, tables, allowed webhook destinations and the deletion o
 overwritten or removed a value.
 
 **Fix.** The merge destructures the state, and the stamping of settings matches every command, both without a wildcard. Each overwritten
-value has a stamp ([decision](../../decisions/import.md)). Log keys, tokens, audit heads and attested periods are united. A merged removal
+value has a stamp ([decision](../../decisions/import.md)). Log keys, audit heads and attested periods are united. A merged removal
 revokes the node's key for the API at once, and the leader then drains and removes the node as an operator would.
 
 **Cost.** The state keeps one stamp for each setting that was ever changed, also for deleted triggers and tables. A change of the log's

@@ -1,18 +1,14 @@
-//! Takes over the tokens of another history, and what it knows of the audit log.
-
-use std::sync::Arc;
+//! Takes over the uses of tokens in another history, and what it knows of the audit log.
 
 use crate::{Access, AccessCommand, AccessToken, Command, ControlState};
-
-const MAX_TOKENS_PER_COMMAND: usize = 4096;
 
 impl ControlState {
     /// Returns the commands that add what only `other` has in its [`Access`] and its `audit_periods`.
     pub(crate) fn list_access_commands(&self, other: &Self) -> Vec<Command> {
         // The cursor counts the findings of one history. `list_lost_revocations` has the revocations of the tokens.
         let Access { tokens, audit_heads, later_authorities: _, webhook_cursor: _ } = &other.access;
-        let mut commands = self.list_token_additions(other);
-        commands.extend(tokens.values().filter_map(|token| self.create_token_use_command(token)));
+        // A token that only `other` has is not added, because a later state of that history can have revoked it.
+        let mut commands = Vec::from_iter(tokens.values().filter_map(|token| self.create_token_use_command(token)));
         if self.precedes(other) {
             commands.extend(self.access.list_authority_commands(&other.access));
         }
@@ -24,25 +20,6 @@ impl ControlState {
         let attestations = if heads.is_empty() { self.list_attestations(other) } else { Vec::new() };
         commands.extend(heads.into_iter().cloned().map(AccessCommand::AdvanceAuditHead));
         commands.into_iter().map(Command::Access).chain(attestations).collect()
-    }
-
-    /// Returns the commands that add the unexpired tokens which only `other` has. A token is added as revoked if this
-    /// history had revoked its issuer.
-    fn list_token_additions(&self, other: &Self) -> Vec<AccessCommand> {
-        let mut access = other.access.clone();
-        for command in other.list_lost_revocations(self) {
-            if let Command::Access(command) = command {
-                let _ = access.apply(command);
-            }
-        }
-        let passed_time = self.get_passed_time();
-        let is_missing = |token: &&Arc<AccessToken>| {
-            token.expires_at > passed_time && !self.access.tokens.contains_key(&token.digest)
-        };
-        let tokens = Vec::from_iter(access.tokens.values().filter(is_missing).map(|token| AccessToken::clone(token)));
-        let create_command =
-            |tokens: &[AccessToken]| AccessCommand::CreateTokens { tokens: tokens.to_vec(), time: i64::MIN };
-        tokens.chunks(MAX_TOKENS_PER_COMMAND).map(create_command).collect()
     }
 
     /// Returns the command that spends the one-use token `old`, if this state still accepts it.

@@ -294,7 +294,9 @@ impl History {
                 let digest = *state.access.tokens.keys().nth(id as usize % state.access.tokens.len()).unwrap();
                 (
                     Command::Access(AccessCommand::RevokeToken { digest, time }),
-                    Box::new(move |state| state.access.tokens[&digest].revoked_at.is_some()),
+                    Box::new(move |state| {
+                        state.access.tokens.get(&digest).is_none_or(|token| token.revoked_at.is_some())
+                    }),
                 )
             }
             Addition::Hold => {
@@ -438,7 +440,12 @@ proptest! {
         let mut merged = own.state.clone();
         disks.into_iter().for_each(|(disk, is_interrupted)| import_disk(&mut merged, disk, is_interrupted));
 
-        for (addition, is_in_force) in common.checks.iter().chain(&own.checks).chain(&lost.checks) {
+        // No disk shows that a later state has not revoked its tokens.
+        for token in merged.access.tokens.values().filter(|token| token.revoked_at.is_none()) {
+            prop_assert!(own.state.access.tokens.contains_key(&token.digest), "{} is valid", token.name);
+        }
+        let lost_checks = lost.checks.iter().filter(|(addition, _)| !matches!(addition, Addition::Token));
+        for (addition, is_in_force) in common.checks.iter().chain(&own.checks).chain(lost_checks) {
             prop_assert!(is_in_force(&merged), "{addition:?}");
         }
         let log = &merged.transparency.settings;
