@@ -40,4 +40,13 @@ Five of 1,795 Rust tests failed. Two were the simulation tests above, and one fo
 | Test | Cause |
 |---|---|
 | `records_who_queried_and_exported_also_without_a_raft_majority` | The log had `token.create` twice. Inferred: the client had also sent it to a second node, which is documented. The test now allows one entry for each action and node |
-| `import_withholds_and_then_expires_what_an_unknown_hold_does_not_cover` | Not traced. After the deferral had ended, an expired payload of a robot outside the hold was served |
+| `import_withholds_and_then_expires_what_an_unknown_hold_does_not_cover` | A hold that only waited for a robot had ended the deferral of another history's expiries for good. That was a regression of the product, and is fixed |
+
+## Later runs
+
+Each ran beside a full build. The one failure among the 1,841 Rust tests was deterministic: [the quiet robot beside a flood of urgent events](weakened-checks.md#the-quiet-robot-beside-a-flood-of-urgent-events).
+
+| Run | Result |
+|---|---|
+| The Rust tests, 32 at once | That failure. The run was stopped after 1,086 tests, and a second one passed 1,084 tests with the remaining ones among them |
+| CI | That failure, and the upgrade check. Its capture also asked two offline robots, for which `cbb capture` had begun to exit 3. It now names the live robots |
