@@ -249,3 +249,8 @@ The report keeps 20 violations of each kind. All 20 lost events were in that sit
 The others were not repeated, and a count of the whole fleet did not end within 45 s.
 
 The product has one further later commit, which intersects two sets of sequence numbers in one pass.
+
+## Three builds on the same machines
+
+**The questions.** Is release 0.4.0 slower than aa3b9270 on the same 48 servers, or were its hosts busier? Where does its time go before the work on slow machines, also with a tenth of the servers at half of their CPU,
+and where after it? One machine cannot hold the storm, and has neither 48 links nor 16 replica groups whose slowest ends the storm.
