@@ -19,7 +19,7 @@ fn check_input(input: &[u8]) -> Option<()> {
     }
     let is_live = |id: &NodeId| state.nodes.get(*id).is_some_and(|node| node.down_since.is_none());
     let (live, dead) = state.nodes.iter().map(|node| node.id).partition(is_live);
-    for command in plan_changes(&state, &ClusterHealth { live, dead, unwritable: Default::default() }) {
+    for command in plan_changes(&state, &ClusterHealth { live, dead, ..Default::default() }) {
         _ = state.apply(command);
     }
     let snapshot = postcard::to_stdvec(&state).unwrap();

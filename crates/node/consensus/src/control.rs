@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_control_state::placement::DiskUsage;
 use cbb_control_state::{Command, ControlState, GapCause, Outcome, Position};
 use cbb_format::{Finding, FindingKind, NodeId, RobotId};
 use cbb_platform::{Platform, TaskGroup};
@@ -156,6 +157,7 @@ impl Control {
             gate,
             serving_check: Default::default(),
             store_check: Default::default(),
+            disk_usage: Default::default(),
             stats: Default::default(),
         });
         let liveness = Liveness::new(&member);
@@ -232,6 +234,11 @@ impl Control {
     /// Tells the peers that this node cannot store records while `is_unwritable` holds. Only the first call counts.
     pub fn set_store_check(&self, is_unwritable: impl Fn() -> bool + Send + Sync + 'static) {
         self.components.member.store_check.get_or_init(|| Box::new(is_unwritable));
+    }
+
+    /// Sets what this node reports to the leader about its disk.
+    pub fn set_disk_usage(&self, usage: DiskUsage) {
+        *self.components.member.disk_usage.lock() = Some(Arc::new(usage));
     }
 
     /// Whether `node`, which is this node or shares a shard with it, reports a full, failed or hung disk.

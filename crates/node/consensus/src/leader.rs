@@ -20,6 +20,8 @@ use crate::moves::ShardMover;
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that has been silent for this long is marked down in the control state.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Disk usages change all the time, so they alone start a new plan only this often.
+const REPLANNING_INTERVAL: Duration = Duration::from_secs(10);
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(30);
 /// The actor recorded when a node that was declared lost returns.
 const LEADER_ACTOR: &str = "cbb.leader";
@@ -28,9 +30,15 @@ const LEADER_ACTOR: &str = "cbb.leader";
 /// that says nothing about another node.
 struct LeadershipPeriod {
     since: Instant,
+    /// The time in this period from which each unwritable node has been so.
+    unwritable_since: BTreeMap<NodeId, Instant>,
 }
 
 impl LeadershipPeriod {
+    fn new() -> Self {
+        Self { since: Instant::now(), unwritable_since: BTreeMap::new() }
+    }
+
     /// Waits for the next round in which `member` is the leader.
     async fn wait_for_round(&mut self, member: &Member) {
         loop {
@@ -40,7 +48,7 @@ impl LeadershipPeriod {
             if member.is_leader() && !was_paused {
                 return;
             }
-            self.since = Instant::now();
+            *self = Self::new();
         }
     }
 
@@ -51,13 +59,22 @@ impl LeadershipPeriod {
         }
     }
 
-    fn assess_health(&self, tasks: &LeaderTasks, state: &ControlState) -> ClusterHealth {
+    fn assess_health(&mut self, tasks: &LeaderTasks, state: &ControlState) -> ClusterHealth {
         let grace = Duration::from_secs(state.settings.replacement_grace_seconds).max(DOWN_TIMEOUT);
         let nodes = || state.nodes.iter_members().map(|node| node.id);
+        let unwritable = BTreeSet::from_iter(nodes().filter(|node| tasks.liveness.is_node_unwritable(*node)));
+        let get_start = |node: &NodeId| self.unwritable_since.get(node).copied().unwrap_or_else(Instant::now);
+        self.unwritable_since = unwritable.iter().map(|node| (*node, get_start(node))).collect();
         ClusterHealth {
             live: nodes().filter(|node| *node == tasks.member.id || tasks.liveness.has_heard_recently(*node)).collect(),
             dead: nodes().filter(|node| self.get_silence(tasks, *node) > grace).collect(),
-            unwritable: nodes().filter(|node| tasks.liveness.is_node_unwritable(*node)).collect(),
+            failed_disks: unwritable
+                .iter()
+                .copied()
+                .filter(|node| self.unwritable_since[node].elapsed() > grace)
+                .collect(),
+            unwritable,
+            disk_usages: BTreeMap::new(),
         }
     }
 }
@@ -76,9 +93,9 @@ impl LeaderTasks {
 
     /// Proposes node state and placement changes while this node is the leader.
     pub async fn manage_placement(self: Arc<Self>) {
-        let mut period = LeadershipPeriod { since: Instant::now() };
-        // The inputs for which the planner last found nothing to do.
-        let mut settled: Option<(Arc<ControlState>, ClusterHealth)> = None;
+        let mut period = LeadershipPeriod::new();
+        // The inputs for which the planner last found nothing to do, and when it did.
+        let mut settled: Option<(Arc<ControlState>, ClusterHealth, Instant)> = None;
         let mut lost_since = BTreeMap::new();
         let job = self.member.platform.jobs.register("placement", "a change of the cluster's layout has failed");
         loop {
@@ -90,8 +107,9 @@ impl LeaderTasks {
             commands.extend(self.list_reactivations(&period, &state, &mut lost_since));
             // An earlier leader has left these.
             commands.extend(state.announced_moves.list_withdrawals().map(Command::Move));
-            let is_settled = settled.as_ref().is_some_and(|(old_state, old_health)| {
-                old_state.shards.ptr_eq(&state.shards)
+            let is_settled = settled.as_ref().is_some_and(|(old_state, old_health, time)| {
+                time.elapsed() < REPLANNING_INTERVAL
+                    && old_state.shards.ptr_eq(&state.shards)
                     && old_state.registry_version == state.registry_version
                     && old_state.settings == state.settings
                     && *old_health == health
@@ -101,7 +119,9 @@ impl LeaderTasks {
                 commands.extend(plan_replica_groups(&state));
             }
             if commands.is_empty() && !is_settled {
-                let inputs = (state.clone(), health.clone());
+                let inputs = (state.clone(), health.clone(), Instant::now());
+                let get_usage = |node: NodeId| Some((node, self.liveness.get_disk_usage(node)?));
+                health.disk_usages = state.nodes.iter_members().filter_map(|node| get_usage(node.id)).collect();
                 commands =
                     self.member.platform.run_blocking(WorkClass::Reserved, move || plan_changes(&state, &health)).await;
                 settled = commands.is_empty().then_some(inputs);
@@ -168,7 +188,7 @@ impl LeaderTasks {
 
     /// Moves the votes to healthy nodes while this node is the leader.
     pub async fn manage_voters(self: Arc<Self>) {
-        let mut period = LeadershipPeriod { since: Instant::now() };
+        let mut period = LeadershipPeriod::new();
         loop {
             period.wait_for_round(&self.member).await;
             let state = self.member.get_state();

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_control_state::placement::DiskUsage;
 use cbb_format::NodeId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -119,6 +120,14 @@ impl Liveness {
         match node == self.member.id {
             true => self.member.is_unwritable(),
             false => self.contacts.lock().last_pings.get(&node).is_some_and(|ping| ping.is_unwritable),
+        }
+    }
+
+    /// Returns the disk usage that `node` reported in its last ping.
+    pub fn get_disk_usage(&self, node: NodeId) -> Option<Arc<DiskUsage>> {
+        match node == self.member.id {
+            true => self.member.disk_usage.lock().clone(),
+            false => self.contacts.lock().last_pings.get(&node)?.disk_usage.clone(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_control_state::placement::DiskUsage;
 use cbb_control_state::{Command, ControlState, GapCause, LineageCommand, Position};
 use cbb_format::NodeId;
 use cbb_platform::Platform;
@@ -31,6 +32,7 @@ pub(crate) struct Member {
     pub gate: Arc<VotingGate>,
     pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub store_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    pub disk_usage: parking_lot::Mutex<Option<Arc<DiskUsage>>>,
     pub stats: Stats,
 }
 

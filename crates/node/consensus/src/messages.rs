@@ -1,8 +1,10 @@
 //! The requests that nodes send each other, and their responses.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_control_state::placement::DiskUsage;
 use cbb_control_state::{ControlState, EraMark, NodeStatus};
 use cbb_format::{Finding, NodeId, RobotId};
 use cbb_protocol::Peer;
@@ -192,6 +194,8 @@ pub(crate) struct Ping {
     pub is_serving: bool,
     pub is_unwritable: bool,
     pub vote: Option<Vote>,
+    /// Only pings to the leader have it.
+    pub disk_usage: Option<Arc<DiskUsage>>,
 }
 
 /// Reads the receiver's version and its uncommitted findings. With `robot`, reads only the findings about that robot.

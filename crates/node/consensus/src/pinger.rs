@@ -86,7 +86,9 @@ impl Pinger {
                     && self.contact_table.has_caught_up()
                     && !self.divergence.is_diverged();
                 let (is_serving, is_unwritable) = (self.member.is_serving(), self.member.is_unwritable());
-                let ping = Ping { can_vote, is_serving, is_unwritable, vote: self.member.log.lock().vote };
+                let disk_usage =
+                    self.member.disk_usage.lock().clone().filter(|_| self.member.get_leader() == Some(node));
+                let ping = Ping { can_vote, is_serving, is_unwritable, vote: self.member.log.lock().vote, disk_usage };
                 let ping = self.client.call(node, ping, LIVENESS_TIMEOUT);
                 // `call` records the contact if the ping succeeds.
                 pings.push(async move { (node, ping.await) });

@@ -109,6 +109,11 @@ impl Stream {
         self.durable.get_layers().len() > 1 || !self.clocks.is_ascending(&self.durable)
     }
 
+    /// Returns the summaries of the durable blocks that are in no index.
+    pub fn iter_recent_summaries(&self) -> impl Iterator<Item = &Summary> {
+        self.recent.iter().map(|(_, node)| node.get_summary())
+    }
+
     pub fn get_status(&self) -> StreamStatus {
         StreamStatus { key: self.key, ranges: self.durable.list_coalesced(), is_forked: self.is_forked() }
     }

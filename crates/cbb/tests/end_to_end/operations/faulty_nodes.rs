@@ -99,6 +99,25 @@ async fn full_replicas_are_drained_to_nodes_that_can_write() {
 }
 
 #[tokio::test]
+async fn full_replica_is_replaced_after_the_grace_period() {
+    let (cluster, start) = (TestCluster::start_with(4, FAULT_SETTING).await, Timestamp::now());
+    cluster.run("placement --replacement-grace 5s").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    let replicas = list_replica_indexes(&cluster).await;
+    fill_disk(&cluster, replicas[0]).await;
+    run_agent(&cluster, "cart", "", r#"{"type": "before"}"#).await.assert_success();
+    wait_until("the replica has moved", async || {
+        let shard = cluster.run("placement --format json").await.parse_json()["shards"][0].take();
+        let has_moved = !shard["replicas"].as_array()?.contains(&json!(format!("node-{}", replicas[0] + 1)));
+        (has_moved && shard["copying"] == json!([])).then_some(())
+    })
+    .await;
+    fill_disk(&cluster, replicas[1]).await;
+    run_agent(&cluster, "cart", "", r#"{"type": "after"}"#).await.assert_success();
+    assert_eq!(list_field(&run_query(&cluster, &select_since(start)).await["events"], "type"), ["before", "after"]);
+}
+
+#[tokio::test]
 async fn node_is_not_safe_to_stop_while_the_others_do_not_reach_each_other() {
     let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
     enroll_robot(&cluster, "cart").await;

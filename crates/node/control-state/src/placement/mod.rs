@@ -4,12 +4,14 @@
 //! by [`plan_replica_groups`] and [`plan_changes`], which the leader calls periodically and whose commands it proposes.
 
 mod assignment;
+mod disk_usage;
 mod groups;
 mod planner;
 mod voters;
 
 pub use crate::placement_settings::PlacementSettings;
 pub use crate::replica_groups::{GroupCommand, ReplicaGroups};
+pub use disk_usage::DiskUsage;
 pub use groups::plan_replica_groups;
 pub use planner::{ClusterHealth, plan_changes};
 pub use voters::choose_voters;

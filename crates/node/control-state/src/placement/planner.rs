@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cbb_format::{NodeId, ShardId, SiteId};
 
+use super::DiskUsage;
 use super::groups::sort_nodes;
 use crate::replica_groups::GroupCommand;
 use crate::{Command, ControlState, Node, NodeStatus, QUORUM_SIZE, ReplicaSet, Shard};
@@ -26,6 +27,10 @@ pub struct ClusterHealth {
     pub dead: BTreeSet<NodeId>,
     /// The nodes whose disk is full, has failed or hangs. They receive no shards, and complete no copy.
     pub unwritable: BTreeSet<NodeId>,
+    /// Those of `unwritable` that have been so for longer than the replacement grace period.
+    pub failed_disks: BTreeSet<NodeId>,
+    /// The latest report of each node. A shard moves only to a node that has room for it, or has not reported yet.
+    pub disk_usages: BTreeMap<NodeId, Arc<DiskUsage>>,
 }
 
 /// Returns the next commands that bring `state` closer to three well placed replicas per shard and
@@ -102,17 +107,19 @@ impl Planner<'_> {
         }
     }
 
-    /// Moves a replica off a node that is draining, lacks a label or shares a failure domain.
+    /// Moves a replica off a node that is draining, lacks a label, has a failed disk or shares a failure domain.
     fn move_misplaced_replica(&mut self, shard: &Shard) {
         let Some(site) = self.state.sites.get(shard.site) else {
             return;
         };
         let shared_replica = self.find_replica_in_shared_domain(shard);
-        let is_unfit = |id: &NodeId| self.state.nodes.get(*id).is_some_and(|node| !node.can_store(site));
+        let has_failed_disk = |id: &NodeId| self.health.failed_disks.contains(id);
+        let is_unfit =
+            |id: &NodeId| has_failed_disk(id) || self.state.nodes.get(*id).is_some_and(|node| !node.can_store(site));
         let sources = shard.replicas.into_iter().filter(is_unfit).chain(shared_replica);
         let replacement = sources.filter(|source| self.can_move_replica(shard, *source)).find_map(|source| {
-            // A shard that is in two failure domains already loses nothing by staying in two.
-            let can_share_domain = shared_replica.is_some() && is_unfit(&source);
+            // A shard that is written in two failure domains already loses nothing by staying in two.
+            let can_share_domain = has_failed_disk(&source) || shared_replica.is_some() && is_unfit(&source);
             let choose_fallback = || self.choose_target_in_used_domain(shard, source).filter(|_| can_share_domain);
             Some((source, self.choose_target(shard, source, |_| true).or_else(choose_fallback)?))
         });
@@ -299,20 +306,35 @@ impl Planner<'_> {
             || unwritable.contains(&source) && !self.changed.contains(&shard.id) && shard.replicas.iter().all(is_idle)
     }
 
-    fn can_receive(&self, node: NodeId) -> bool {
-        self.health.live.contains(&node) && !self.health.unwritable.contains(&node)
+    fn can_receive(&self, node: NodeId, shard: &Shard) -> bool {
+        self.health.live.contains(&node) && !self.health.unwritable.contains(&node) && self.has_room(node, shard)
+    }
+
+    /// Whether `node` is a replica of `shard`, or has room for it beside the shards that it has yet to copy.
+    fn has_room(&self, node: NodeId, shard: &Shard) -> bool {
+        let usages = &self.health.disk_usages;
+        let Some(usage) = usages.get(&node).filter(|_| !shard.replicas.contains(&node)) else {
+            return true;
+        };
+        let compute_required_bytes = |shard: &Shard| {
+            let sizes = shard.replicas.iter().filter_map(|id| Some(usages.get(id)?.get_shard_bytes(shard.id)));
+            usage.compute_required_bytes(shard.id, sizes.max().unwrap_or(0))
+        };
+        let copies = self.state.shards.iter_node(node).filter(|copy| copy.replicas.contains(&node));
+        let incomplete_copies = copies.filter(|copy| !copy.copied_by.contains(&node)).map(|copy| &**copy);
+        incomplete_copies.chain([shard]).map(compute_required_bytes).sum::<u64>() <= usage.free_bytes
     }
 
     fn can_receive_shard(&self, group: ReplicaSet, shard: &Shard) -> bool {
         let site = self.state.sites.get(shard.site);
         site.is_some_and(|site| self.state.find_available_group(group[0], site) == Some(group))
-            && group.into_iter().all(|node| self.can_receive(node))
+            && group.into_iter().all(|node| self.can_receive(node, shard))
     }
 
     /// Returns a node to replace `source` in a failure domain that the other two replicas lack.
     fn choose_target(&self, shard: &Shard, source: NodeId, accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
         let others: Vec<NodeId> = shard.replicas.into_iter().filter(|node| *node != source).collect();
-        let is_candidate = |node: &Node| node.id != source && self.can_receive(node.id) && accept(node);
+        let is_candidate = |node: &Node| node.id != source && self.can_receive(node.id, shard) && accept(node);
         self.state.choose_node(self.state.sites.get(shard.site)?, &others, is_candidate)
     }
 
@@ -320,7 +342,7 @@ impl Planner<'_> {
     fn choose_target_in_used_domain(&self, shard: &Shard, source: NodeId) -> Option<NodeId> {
         let others = shard.replicas.into_iter().filter(|node| *node != source);
         let site = self.state.sites.get(shard.site).filter(|_| self.state.nodes.is_write_quorum(others))?;
-        self.state.choose_node(site, &[], |node| !shard.replicas.contains(&node.id) && self.can_receive(node.id))
+        self.state.choose_node(site, &[], |node| !shard.replicas.contains(&node.id) && self.can_receive(node.id, shard))
     }
 
     fn replace_replica(&mut self, shard: &Shard, source: NodeId, target: NodeId) {

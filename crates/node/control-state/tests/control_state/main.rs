@@ -1,6 +1,7 @@
 //! Tests of the control state's commands and of placement.
 
 mod commands;
+mod disk_placement;
 mod fixtures;
 mod lineage;
 mod lost_revocations;

@@ -158,3 +158,18 @@ async fn reads_exactly_the_selected_records_in_pages_before_and_after_a_flush() 
         store.flush().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn divides_the_stored_bytes_between_the_robots_before_and_after_a_flush() {
+    let store = open_store(&MemoryFileSystem::default()).await;
+    insert_chains(&store, &[TestChain::generate(1, 1000)]).await;
+    insert_chains(&store, &[TestChain::generate(2, 3000)]).await;
+    for _ in 0..2 {
+        let byte_counts = Vec::from_iter(store.estimate_robot_bytes().into_values());
+        let stored_bytes = store.get_stats().stored_bytes as f64;
+        let percentages =
+            Vec::from_iter(byte_counts.iter().map(|count| (*count as f64 * 20.0 / stored_bytes).round() * 5.0));
+        assert_eq!(percentages, [25.0, 75.0]);
+        store.flush().await.unwrap();
+    }
+}
