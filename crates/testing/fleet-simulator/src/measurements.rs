@@ -192,6 +192,8 @@ pub struct Progress {
     pub unsaved_event_count: u64,
     /// Events of backlogs that the run releases and that are not acknowledged yet.
     pub storm_event_count: u64,
+    /// The backlog of the robots with a working link, also that of late live segments.
+    pub backlog_bytes: u64,
     /// Robots with a working link that have never had an acknowledgement.
     pub connecting_robot_count: u64,
     /// The sum of the robots' mean rates.
@@ -204,6 +206,7 @@ impl std::iter::Sum for Progress {
             saved_event_count: total.saved_event_count + item.saved_event_count,
             unsaved_event_count: total.unsaved_event_count + item.unsaved_event_count,
             storm_event_count: total.storm_event_count + item.storm_event_count,
+            backlog_bytes: total.backlog_bytes + item.backlog_bytes,
             connecting_robot_count: total.connecting_robot_count + item.connecting_robot_count,
             events_per_second: total.events_per_second + item.events_per_second,
         })

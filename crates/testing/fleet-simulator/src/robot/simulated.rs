@@ -360,6 +360,10 @@ impl SimulatedRobot {
     /// Returns the robot's part of the fleet's progress.
     pub fn get_progress(&mut self) -> Progress {
         let is_reachable = self.is_link_up && !matches!(self.recorder, Recorder::PoweredOff);
+        let backlog_bytes = match &self.recorder {
+            Recorder::Online(robot) if is_reachable => robot.get_status().backlog_bytes,
+            _ => 0,
+        };
         let state = self.acknowledgements.lock_state();
         let backlog_event_count = state.count_backlog_events();
         if self.is_in_storm {
@@ -372,6 +376,7 @@ impl SimulatedRobot {
             saved_event_count: state.saved_count,
             unsaved_event_count: if is_reachable { state.count_unsaved_events() } else { 0 },
             storm_event_count: if self.is_in_storm { backlog_event_count.max(1) } else { 0 },
+            backlog_bytes,
             connecting_robot_count: u64::from(is_reachable && !state.has_connected),
             events_per_second: if is_reachable { self.rate_hz.ceil() as u64 } else { 0 },
         }

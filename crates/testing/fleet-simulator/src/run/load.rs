@@ -169,8 +169,9 @@ impl<'a> LoadMonitor<'a> {
         if self.last_log.0.elapsed() >= PROGRESS_LOG_INTERVAL {
             let rate = (progress.saved_event_count - self.last_log.1) as f64 / self.last_log.0.elapsed().as_secs_f64();
             let Progress { unsaved_event_count, storm_event_count, .. } = progress;
+            let backlog_mb = progress.backlog_bytes as f64 / 1e6;
             eprintln!(
-                "{stage:?}: {rate:.0} events/s acknowledged, {unsaved_event_count} unsaved, {storm_event_count} in backlogs"
+                "{stage:?}: {rate:.0} events/s acknowledged, {unsaved_event_count} unsaved, {storm_event_count} of the storm, {backlog_mb:.1} MB in backlogs"
             );
             self.last_log = (Instant::now(), progress.saved_event_count);
             // A remote node's restart is only noticed between two readings.
