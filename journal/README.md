@@ -53,6 +53,7 @@ The [docs](../docs/README.md) describe the current product, and the [known issue
 - [Deferred payloads](decisions/deferred-payloads.md)
 - [Pacing backlog on a shared link](decisions/backlog-pacing.md)
 - [Parallel connections for a long backlog](decisions/parallel-backlog.md)
+- [Backlog beside a slow machine](decisions/slow-nodes.md)
 - [Idle and slow robots](decisions/idle-robots.md)
 
 ### Ingest and overload

@@ -22,6 +22,7 @@ mod directory;
 mod enrollment;
 mod error;
 mod event;
+mod jitter_filter;
 mod locators;
 mod lost_spans;
 mod observer;

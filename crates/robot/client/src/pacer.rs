@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::jitter_filter::JitterFilter;
+
 /// The queueing delay that backlog may cause.
 const TARGET_DELAY: Duration = Duration::from_millis(70);
 /// A new connection's target starts here, and grows by its age divided by `TARGET_GROWTH_DIVISOR`. Robots
@@ -25,6 +27,8 @@ const PRIORITIZED_WINDOW_FACTOR: f64 = 7.0;
 const MAX_PRIORITIZED_INCREASE_BYTES: f64 = 128e3;
 /// Below this queueing delay the link counts as not full.
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
+/// Below this queueing delay, no other robot's backlog is at its target.
+const SPARE_CAPACITY_DELAY: Duration = Duration::from_millis(35);
 /// The target and the short queue grow by these shares of the base round trip. A long path has more
 /// jitter, and few rounds per second in which to recover from it.
 const TARGET_ROUND_TRIP_SHARE: f64 = 0.25;
@@ -119,11 +123,13 @@ struct Window {
 }
 
 impl Window {
-    fn set_prioritized(&mut self, is_prioritized: bool) {
+    /// The robot's `window_count` windows share the limit on the increase.
+    fn set_prioritized(&mut self, is_prioritized: bool, window_count: usize) {
         match (std::mem::replace(&mut self.is_prioritized, is_prioritized), is_prioritized) {
             (false, true) => {
                 self.ordinary_bytes = self.bytes;
-                self.bytes += (self.bytes * PRIORITIZED_WINDOW_FACTOR).min(MAX_PRIORITIZED_INCREASE_BYTES);
+                self.bytes +=
+                    (self.bytes * PRIORITIZED_WINDOW_FACTOR).min(MAX_PRIORITIZED_INCREASE_BYTES / window_count as f64);
             }
             // Other robots may still be sending their part of the investigation.
             (true, false) => self.bytes = self.bytes.min(self.ordinary_bytes),
@@ -151,7 +157,7 @@ impl Window {
         (self.bytes / (PACED_ROUND_SHARE * round_time.as_secs_f64())).max(self.min_rate)
     }
 
-    fn start_round(&mut self, round_trip: Duration, base_round_trip: Duration, now: Instant) {
+    fn start_round(&mut self, round_trip: Duration, base_round_trip: Duration, is_jitter: bool, now: Instant) {
         let (target_delay, max_gain) = match self.is_prioritized {
             true => (PRIORITIZED_TARGET_DELAY, MAX_PRIORITIZED_GAIN),
             false => {
@@ -163,7 +169,11 @@ impl Window {
         let short_queue_delay = SHORT_QUEUE_DELAY + long_path_delay.mul_f64(SHORT_QUEUE_ROUND_TRIP_SHARE);
         // The sample reflects the previous round's window, so a full correction would oscillate.
         let gain = target.div_duration_f64(round_trip).sqrt();
-        let min_gain = if round_trip - base_round_trip < short_queue_delay { SHORT_QUEUE_GAIN } else { MIN_GAIN };
+        let min_gain = match round_trip - base_round_trip < short_queue_delay {
+            true => SHORT_QUEUE_GAIN,
+            false if is_jitter => 1.0,
+            false => MIN_GAIN,
+        };
         let bytes = self.bytes * gain.clamp(min_gain, max_gain) + WINDOW_INCREMENT_FACTOR * self.bytes.sqrt();
         self.was_limited = self.is_limited();
         self.written_bytes = (self.written_bytes - self.bytes).clamp(0.0, MIN_WRITE_BYTES as f64);
@@ -181,6 +191,10 @@ pub(crate) struct Pacer {
     round_trip: Duration,
     base_round_trip: BaseRoundTrip,
     queueing_delay: Duration,
+    /// When the latest answered probe was sent.
+    probe_sent_at: Option<Instant>,
+    is_probe_requested: bool,
+    jitter_filter: JitterFilter,
 
     limit: Option<NonZeroU64>,
     /// Segments consume the buckets of their own and all lower priorities, but wait only for their own.
@@ -196,6 +210,9 @@ impl Pacer {
             round_trip: INITIAL_BASE_ROUND_TRIP,
             base_round_trip: BaseRoundTrip { minimums: [Duration::MAX; 2], period_end: now, first_sample_at: None },
             queueing_delay: Duration::ZERO,
+            probe_sent_at: None,
+            is_probe_requested: false,
+            jitter_filter: JitterFilter::default(),
             limit,
             urgent_limit_bucket: Bucket(now),
             live_limit_bucket: Bucket(now),
@@ -253,20 +270,23 @@ impl Pacer {
         recent_span: Option<Duration>,
         is_prioritized: bool,
     ) {
+        let window_count = self.windows.len();
         let Some(window) = self.windows.get_mut(&slot) else { return };
         let send_time = recent_span.map_or(f64::INFINITY, |span| 2.0 * span.as_secs_f64());
         window.min_rate = MIN_RATE.max(byte_count as f64 / send_time.clamp(1.0, MAX_SEGMENT_SEND_TIME));
-        window.set_prioritized(is_prioritized);
+        window.set_prioritized(is_prioritized, window_count);
     }
 
     /// Notes that an investigation waits for the segments that are being written, or for one behind them.
     pub fn prioritize_windows(&mut self) {
-        self.windows.values_mut().for_each(|window| window.set_prioritized(true));
+        let window_count = self.windows.len();
+        self.windows.values_mut().for_each(|window| window.set_prioritized(true, window_count));
     }
 
     /// Returns how often the live lane should measure the round trip for this pacer.
     pub fn get_probe_interval(&self) -> Option<Duration> {
-        self.windows.values().filter_map(Window::get_probe_interval).min()
+        let requested_interval = self.is_probe_requested.then_some(FAST_PROBE_INTERVAL);
+        self.windows.values().filter_map(Window::get_probe_interval).chain(requested_interval).min()
     }
 
     /// Returns the lowest recent round trip, or `Duration::MAX` before the first.
@@ -279,11 +299,34 @@ impl Pacer {
         self.queueing_delay
     }
 
-    /// Takes a round trip of the live lane, and starts the next round.
-    pub fn add_round_trip(&mut self, round_trip: Duration, now: Instant) {
+    /// Returns whether the latest probe was sent at `since` or later, and met no long queue.
+    /// Requests another probe if it was sent earlier.
+    pub fn confirm_spare_capacity(&mut self, since: Instant) -> bool {
+        self.is_probe_requested = self.probe_sent_at.is_none_or(|sent_at| sent_at < since);
+        !self.is_probe_requested && self.queueing_delay < SPARE_CAPACITY_DELAY
+    }
+
+    /// Returns the latest round trip.
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns the longest round trip that shows no queue on the link, or `None` without a backlog connection.
+    pub fn get_short_round_trip(&self) -> Option<Duration> {
+        (!self.windows.is_empty()).then(|| self.round_trip - self.queueing_delay + SHORT_QUEUE_DELAY)
+    }
+
+    /// Takes a round trip of the live lane, and starts the next round. `local_delay` is the part of `round_trip` for
+    /// which the robot did not run the lane.
+    pub fn add_round_trip(&mut self, round_trip: Duration, local_delay: Duration, now: Instant) {
+        let sent_at = now.checked_sub(round_trip).unwrap_or(now);
+        (self.probe_sent_at, self.is_probe_requested) = (Some(sent_at), false);
         let base_round_trip = self.base_round_trip.add_sample(round_trip, now);
+        let round_trip = round_trip.saturating_sub(local_delay).max(base_round_trip);
         (self.queueing_delay, self.round_trip) = (round_trip - base_round_trip, round_trip);
-        self.windows.values_mut().for_each(|window| window.start_round(round_trip, base_round_trip, now));
+        let own_delay = self.jitter_filter.add_probe(sent_at, self.queueing_delay >= SPARE_CAPACITY_DELAY, now);
+        let is_jitter = own_delay.is_some_and(|delay| delay < base_round_trip + TARGET_DELAY);
+        self.windows.values_mut().for_each(|window| window.start_round(round_trip, base_round_trip, is_jitter, now));
     }
 
     /// Returns how many backlog bytes `slot` may write now, or when to ask again. `waker` is woken
@@ -310,6 +353,7 @@ impl Pacer {
     }
 
     pub fn consume_backlog_bytes(&mut self, slot: usize, byte_count: usize, now: Instant) {
+        self.jitter_filter.add_write(byte_count, now);
         if let Some(window) = self.windows.get_mut(&slot) {
             (window.written_bytes, window.written_at) = (window.written_bytes + byte_count as f64, now);
             window.bucket.consume(byte_count, window.get_pacing_rate(self.round_trip), now);

@@ -1,22 +1,25 @@
 //! The backlog lane: rebatches closed journals, and uploads them under the node's credit and the pacer.
 //!
 //! Its main connection has slot 0. A long backlog on a fast link also uses the further slots, which go to all replicas.
+//! So does a backlog whose main node answers late. Each connection takes only the segments that its node has time for.
 //! journal/decisions/parallel-backlog.md has the reasons.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cbb_format::NodeId;
 use cbb_platform::WorkClass;
 use cbb_protocol::robot::{Lane, NodeContact, NodeMessage};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::answer_delays::{AnswerDelays, WriteTimes};
 use super::link::{Link, report_failure};
-use super::paced_stream::PacedNetwork;
+use super::paced_stream::{MAX_SLEEP, PacedNetwork};
 use crate::pacer::RECENT_BACKLOG_AGE;
 use crate::payload_task::{get_next_upload_time, read_next_upload};
 use crate::shared::Shared;
@@ -58,6 +61,16 @@ const SLOT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A further connection gives its segments back if its node answers none for this long, and reconnects after the delay.
 const FURTHER_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const FURTHER_RECONNECT_DELAY: Duration = Duration::from_secs(10);
+/// A node is late if it answers a written segment later than this time and two round trips.
+const USUAL_ANSWER_DELAY: Duration = Duration::from_millis(150);
+/// A node is also late if it gives no credit, or does not complete the handshake, within this multiple of that delay.
+const START_DELAY_FACTOR: u32 = 2;
+/// A late node is outpaced if its answer also takes this multiple of another replica's time. It then gets no further
+/// segment until it has caught up. When no segment is left to send, the other replicas get its unanswered ones.
+const OUTPACED_DELAY_FACTOR: u32 = 3;
+const MIN_LATE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A smaller backlog is not worth the handshakes with the other replicas.
+const MIN_DIVIDED_BACKLOG_BYTES: u64 = 1 << 20;
 
 struct BacklogLane {
     shared: Arc<Shared>,
@@ -65,11 +78,31 @@ struct BacklogLane {
     /// Held while a connection reads the spool. No segment may be taken while a journal is rebatched.
     spool_reader: tokio::sync::Mutex<()>,
     is_main_slot_open: watch::Sender<bool>,
+    /// Whether the main connection's node has been late during this upload.
+    is_main_node_late: AtomicBool,
+    wake_further_slots: Notify,
+    /// Its receivers are notified when a connection closes.
+    answer_delays: watch::Sender<AnswerDelays>,
+}
+
+/// Why a connection has ended without an error.
+#[derive(PartialEq)]
+enum SessionEnd {
+    Finished,
+    /// The connections to faster replicas send its unanswered segments again.
+    Outpaced,
 }
 
 pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirectory>) {
-    let (spool_reader, is_main_slot_open) = Default::default();
-    let lane = Arc::new(BacklogLane { shared: shared.clone(), spool, spool_reader, is_main_slot_open });
+    let lane = Arc::new(BacklogLane {
+        shared: shared.clone(),
+        spool,
+        spool_reader: Default::default(),
+        is_main_slot_open: Default::default(),
+        is_main_node_late: Default::default(),
+        wake_further_slots: Default::default(),
+        answer_delays: Default::default(),
+    });
     let mut failed_node = None;
     // Since when backlog has waited for a connection, and this robot's share of the delay under a limited credit.
     let mut wait = None;
@@ -113,6 +146,18 @@ struct BacklogSession {
     credit_bytes: usize,
     last_progress: Arc<Mutex<Instant>>,
     saved_at: Instant,
+    write_times: WriteTimes,
+}
+
+impl BacklogSession {
+    /// Returns since when the node has owed the answer to the oldest unanswered segment. While that segment is being
+    /// written, the wait starts when the node's socket accepts no more of it.
+    fn find_wait_start(&mut self) -> Option<Instant> {
+        let (oldest, newest) = self.link.unanswered.front().zip(self.link.unanswered.back())?;
+        self.write_times.update_batch(newest.sent_at, self.link.segments_written_at);
+        let written_at = self.write_times.find_write_time(oldest.sent_at);
+        Some(written_at.unwrap_or_else(|| oldest.sent_at.max(*self.last_progress.lock()) + MAX_SLEEP))
+    }
 }
 
 impl BacklogLane {
@@ -150,27 +195,85 @@ impl BacklogLane {
     /// Uploads until nothing is left to send, or the main connection to `node` fails.
     async fn upload_backlog(self: &Arc<Self>, node: &NodeContact) -> io::Result<()> {
         self.is_main_slot_open.send_replace(true);
+        self.is_main_node_late.store(false, Ordering::Relaxed);
         let further_slots =
             JoinSet::from_iter((1..SLOT_COUNT).map(|slot| self.clone().run_further_slot(slot, node.id)));
         let result = self.run_connection(MAIN_SLOT, node).await;
+        if matches!(result, Ok(SessionEnd::Outpaced)) {
+            let _ = self.answer_delays.subscribe().wait_for(|delays| !delays.has_connection()).await;
+        }
         self.is_main_slot_open.send_replace(false);
         further_slots.join_all().await;
-        result
+        result.map(drop)
     }
 
     /// Opens a connection in `slot` once the backlog and the link justify it. It stays to the end, so that a slow
     /// replica gets only the segments that it has time for. Returns after the main connection.
     async fn run_further_slot(self: Arc<Self>, slot: usize, main_node: NodeId) {
-        let mut delay = SLOT_CHECK_INTERVAL;
-        while tokio::time::timeout(delay, self.wait_until_main_slot_closes()).await.is_err() {
-            delay = SLOT_CHECK_INTERVAL;
-            if let Some(node) = self.choose_further_node(slot, main_node)
-                && let Err(error) = Box::pin(self.run_connection(slot, &node)).await
-            {
-                report_failure(&self.shared, &node, &error);
-                delay = FURTHER_RECONNECT_DELAY;
+        let mut has_failed = false;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.wait_until_main_slot_closes() => return,
+                () = self.wake_further_slots.notified(), if !has_failed => {}
+                () = sleep(if has_failed { FURTHER_RECONNECT_DELAY } else { SLOT_CHECK_INTERVAL }) => {}
+            }
+            has_failed = false;
+            if let Some(node) = self.choose_further_node(slot, main_node) {
+                let result = Box::pin(self.run_connection(slot, &node)).await;
+                let end = result.inspect_err(|error| report_failure(&self.shared, &node, error));
+                has_failed = end.ok() != Some(SessionEnd::Finished);
             }
         }
+    }
+
+    /// Returns the time within which a healthy node answers a written segment.
+    fn get_usual_answer_delay(&self) -> Duration {
+        self.shared.pacer.lock().get_round_trip() * 2 + USUAL_ANSWER_DELAY
+    }
+
+    /// Opens a connection to each other replica, if `slot` is the main one, and a probe of `since` or later shows that
+    /// the delay is not that of the robot's link.
+    fn record_late_node(&self, slot: usize, since: Instant) {
+        if slot != MAIN_SLOT
+            || self.is_main_node_late.load(Ordering::Relaxed)
+            || !self.is_slot_needed(MAIN_SLOT + 1)
+            || self.shared.uplink.lock().index.get_backlog_bytes() <= MIN_DIVIDED_BACKLOG_BYTES
+        {
+            return;
+        }
+        if self.shared.pacer.lock().confirm_spare_capacity(since) {
+            self.is_main_node_late.store(true, Ordering::Relaxed);
+            self.wake_further_slots.notify_waiters();
+        } else {
+            self.shared.wake_live_lane.notify_one();
+        }
+    }
+
+    /// Returns whether the node of `session` is outpaced, and the next time at which it can become late or outpaced.
+    fn compare_answer_delays(&self, session: &mut BacklogSession, now: Instant) -> (bool, Option<Instant>) {
+        let (wait_start, usual_delay) = (session.find_wait_start(), self.get_usual_answer_delay());
+        self.update_answer_delays(|delays| delays.set_wait_start(session.slot, wait_start));
+        let credit_deadline = session.saved_at + usual_delay * START_DELAY_FACTOR;
+        let late_at =
+            wait_start.map(|start| start + usual_delay).or((session.credit_bytes == 0).then_some(credit_deadline));
+        if late_at.is_none_or(|late_at| late_at > now) {
+            return (false, late_at);
+        }
+        self.record_late_node(session.slot, wait_start.unwrap_or(session.saved_at + USUAL_ANSWER_DELAY));
+        let other_delay = self.answer_delays.borrow().find_lowest_other_delay(session.link.node.id, now);
+        let is_outpaced =
+            wait_start.zip(other_delay).is_some_and(|(start, delay)| now >= start + delay * OUTPACED_DELAY_FACTOR);
+        // A node that stays late, as under an overload or a site's budget, is checked less and less often.
+        (is_outpaced, late_at.map(|late_at| now + MIN_LATE_CHECK_INTERVAL.max((now - late_at) / 2)))
+    }
+
+    /// Applies `update` without waking the other connections.
+    fn update_answer_delays(&self, update: impl FnOnce(&mut AnswerDelays)) {
+        self.answer_delays.send_if_modified(|delays| {
+            update(delays);
+            false
+        });
     }
 
     async fn wait_until_main_slot_closes(&self) {
@@ -180,9 +283,15 @@ impl BacklogLane {
     /// Returns the replica for `slot`, if that slot should be opened now.
     fn choose_further_node(&self, slot: usize, main_node: NodeId) -> Option<NodeContact> {
         let is_link_fast = self.shared.pacer.lock().sum_windows() >= slot * WINDOW_BYTES_PER_SLOT;
-        let uplink = (is_link_fast && self.is_slot_needed(slot)).then(|| self.shared.uplink.lock())?;
+        let is_main_node_late = self.is_main_node_late.load(Ordering::Relaxed) && self.has_due_backlog();
+        let uplink =
+            ((is_link_fast || is_main_node_late) && self.is_slot_needed(slot)).then(|| self.shared.uplink.lock())?;
         let main_index = uplink.replicas.iter().position(|replica| replica.id == main_node)?;
-        let is_long = uplink.index.get_backlog_bytes() > slot as u64 * BACKLOG_BYTES_PER_SLOT;
+        let min_backlog_bytes = match is_main_node_late && slot < uplink.replicas.len() {
+            true => MIN_DIVIDED_BACKLOG_BYTES,
+            false => is_link_fast.then_some(slot as u64 * BACKLOG_BYTES_PER_SLOT)?,
+        };
+        let is_long = uplink.index.get_backlog_bytes() > min_backlog_bytes;
         is_long.then(|| uplink.replicas[(main_index + slot) % uplink.replicas.len()].clone())
     }
 
@@ -194,19 +303,31 @@ impl BacklogLane {
     }
 
     /// Uploads over one connection until nothing is left to send in `slot`.
-    async fn run_connection(&self, slot: usize, node: &NodeContact) -> io::Result<()> {
+    async fn run_connection(&self, slot: usize, node: &NodeContact) -> io::Result<SessionEnd> {
         let shared = &*self.shared;
         let last_progress = Arc::new(Mutex::new(Instant::now()));
         let mut platform = shared.platform.clone();
         platform.network =
             Arc::new(PacedNetwork { shared: self.shared.clone(), slot, last_progress: last_progress.clone() });
+        let record_late_handshake = async {
+            let start = Instant::now();
+            loop {
+                sleep(USUAL_ANSWER_DELAY).await;
+                if start.elapsed() > self.get_usual_answer_delay() * START_DELAY_FACTOR {
+                    self.record_late_node(slot, start + USUAL_ANSWER_DELAY);
+                }
+            }
+        };
         let link = tokio::select! {
             biased;
             link = Link::connect(shared, &platform, node.clone(), Lane::Backlog, None) => link?,
             () = self.wait_until_suspected(node) => return Err(io::ErrorKind::TimedOut.into()),
-            () = self.wait_until_main_slot_closes() => return Ok(()),
+            () = self.wait_until_main_slot_closes() => return Ok(SessionEnd::Finished),
+            link = record_late_handshake => link,
         };
-        let mut session = BacklogSession { slot, link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
+        let (saved_at, write_times) = (Instant::now(), WriteTimes::default());
+        let mut session = BacklogSession { slot, link, credit_bytes: 0, last_progress, saved_at, write_times };
+        self.update_answer_delays(|delays| delays.add_connection(slot, node.id));
         shared.pacer.lock().open_window(slot, Instant::now());
         shared.wake_live_lane.notify_one();
         let result = self.run_session(&mut session).await;
@@ -219,9 +340,8 @@ impl BacklogLane {
             uplink.index.defer_segment(*key, now);
         }
         uplink.should_send_holdings = true;
-        if slot != MAIN_SLOT {
-            shared.wake_backlog_lane.notify_one();
-        }
+        drop(uplink);
+        self.answer_delays.send_modify(|delays| delays.remove_connection(slot));
         result
     }
 
@@ -245,23 +365,29 @@ impl BacklogLane {
         self.shared.uplink.lock().index.get_next_backlog_time(now).is_some_and(|time| time <= now)
     }
 
-    async fn run_session(&self, session: &mut BacklogSession) -> io::Result<()> {
-        let (shared, slot) = (&*self.shared, session.slot);
+    async fn run_session(&self, session: &mut BacklogSession) -> io::Result<SessionEnd> {
+        let (shared, slot, mut closed_connections) = (&*self.shared, session.slot, self.answer_delays.subscribe());
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
             let now = Instant::now();
             session.link.count_sent_bytes(shared);
+            let (is_outpaced, _) = self.compare_answer_delays(session, now);
             let link = &session.link;
             let credit_bytes = session.credit_bytes.saturating_sub(link.get_unanswered_bytes());
             let can_send =
                 link.get_unanswered_bytes() < MAX_UNANSWERED_BYTES && link.unanswered.len() < MAX_UNANSWERED_SEGMENTS;
             if shared.uplink.lock().is_paused {
-                return Ok(());
+                return Ok(SessionEnd::Finished);
             }
             // The next segment is chosen as late as possible, so that a prioritized window is next.
             if !self.is_slot_needed(slot) {
                 if link.unanswered.is_empty() {
-                    return Ok(());
+                    return Ok(SessionEnd::Finished);
+                }
+            } else if is_outpaced {
+                let has_payloads = link.unanswered.iter().any(|segment| segment.payload_key.is_some());
+                if !has_payloads && !self.has_due_backlog() {
+                    return Ok(SessionEnd::Outpaced);
                 }
             } else if can_send && link.is_flushed() && now >= link.retry_at {
                 if let Some(batch) = self.read_next_batch(slot, credit_bytes).await {
@@ -270,12 +396,18 @@ impl BacklogLane {
                     session.link.send_batch(shared, batch, Instant::now());
                 } else if !self.has_due_backlog() {
                     let needs_connection = slot == MAIN_SLOT && self.send_payloads(session, credit_bytes).await;
-                    if session.link.unanswered.is_empty() && !needs_connection {
-                        return Ok(());
+                    // An idle connection stays, because a slower one may give its segments back.
+                    if session.link.unanswered.is_empty()
+                        && !needs_connection
+                        && !self.answer_delays.borrow().has_unanswered_segment()
+                    {
+                        return Ok(SessionEnd::Finished);
                     }
                 }
             }
+            let (_, compare_at) = self.compare_answer_delays(session, Instant::now());
             let deadline = self.check_liveness(session, Instant::now())?;
+            let deadline = compare_at.map_or(deadline, |compare_at| compare_at.min(deadline));
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
@@ -283,6 +415,7 @@ impl BacklogLane {
                 biased;
                 message = session.link.exchange_frames() => message?,
                 () = shared.wake_backlog_lane.notified(), if slot == MAIN_SLOT => None,
+                _ = closed_connections.changed() => None,
                 () = &mut timer => None,
             };
             if let Some(message) = message {
@@ -305,9 +438,10 @@ impl BacklogLane {
     }
 
     fn handle_message(&self, session: &mut BacklogSession, message: &NodeMessage) -> io::Result<()> {
-        let now = Instant::now();
+        let (now, wait_start) = (Instant::now(), session.find_wait_start());
         if session.link.handle_answer(&self.shared, message, now).is_some() {
             session.saved_at = now;
+            self.update_answer_delays(|delays| delays.add_sample(session.slot, now - wait_start.unwrap_or(now)));
         }
         match message {
             NodeMessage::Credit { window_bytes } => session.credit_bytes = *window_bytes as usize,

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::connector::{Connector, Demand};
 use super::link::{Link, SLOW_HANDSHAKE_DURATION};
 use super::position::StoredPosition;
+use super::probes::Probes;
 use crate::pacer::FAST_PROBE_INTERVAL;
 use crate::shared::Shared;
 use crate::spool::LivePriority;
@@ -38,6 +39,9 @@ const MIN_OVERLOADED_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const OVERLOADED_HEDGE_ROUND_TRIP_COUNT: u32 = 3;
 /// After a hedge, the lane returns to a more preferred replica no sooner than this.
 const RETURN_DELAY: Duration = Duration::from_secs(10);
+/// While only the primary limits its credit, the lane asks for the standby's credit, and changes to the standby, at most
+/// this often. An older answer of the standby does not count.
+const CREDIT_COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that denies being a replica for this long is believed, also against a later epoch. A rollback can lose epochs.
 const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is half-open if the node owes an answer and sends nothing for this long, plus
@@ -94,10 +98,15 @@ struct LiveLane {
     /// The first anchor after an outage is sealed at once, since it dates the backlog.
     should_seal_anchor: bool,
     probed_at: Instant,
+    probes: Probes,
     /// Whether the anchor that a shutdown waits for has been requested before.
     has_requested_final_anchor: bool,
     holdings_at: Option<Instant>,
     return_at: Instant,
+    /// The standby that last announced an unlimited credit, and the time of that.
+    unlimited_standby: Option<(NodeId, Instant)>,
+    /// The lane leaves a primary for its limited credit no sooner than this.
+    leave_limited_primary_at: Instant,
     /// When the last batch without an urgent event was sent.
     batch_sent_at: Instant,
     /// The time at which the latest saved segment was sent. An unanswered segment that was sent before this time is not
@@ -120,9 +129,12 @@ pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
         is_anchor_periodic: false,
         should_seal_anchor: true,
         probed_at: now,
+        probes: Probes::new(now),
         has_requested_final_anchor: false,
         holdings_at: None,
         return_at: now,
+        unlimited_standby: None,
+        leave_limited_primary_at: now,
         batch_sent_at: now,
         saved_segment_sent_at: now,
         unanswered_hello: None,
@@ -206,6 +218,9 @@ impl LiveLane {
             self.links.swap(0, 1);
             // What a standby last heard is old. The answer to the time request below corrects this.
             if let [Some(primary), Some(standby)] = &mut self.links {
+                if standby.credit.is_some() {
+                    self.leave_limited_primary_at = now + CREDIT_COMPARISON_INTERVAL;
+                }
                 primary.credit = standby.credit;
             }
             self.return_at = now + RETURN_DELAY;
@@ -218,6 +233,7 @@ impl LiveLane {
         self.send_holdings(&mut deadline);
         let has_sent = self.send_segments(&mut deadline);
         self.send_time_requests(has_sent, &mut deadline);
+        self.check_probe(&mut deadline);
         // What was just sent has deadlines too.
         if self.close_dead_link(&mut deadline) || self.should_change_primary(&mut deadline) {
             return Some(now);
@@ -298,7 +314,16 @@ impl LiveLane {
         if self.is_late(primary, deadline) || primary.retry_at > deadline.now {
             return true;
         }
+        // A limited credit disables hedges, so it must not keep the lane on one slow node beside an idle one.
+        let is_standby_unlimited = standby.credit.is_none()
+            && (self.unlimited_standby).is_some_and(|(node, time)| {
+                node == standby.node.id && deadline.now < time + CREDIT_COMPARISON_INTERVAL
+            });
+        if primary.credit.is_some() && is_standby_unlimited && deadline.is_due(self.leave_limited_primary_at) {
+            return true;
+        }
         primary.silent_since.is_none()
+            && (standby.credit.is_none() || primary.credit.is_some())
             && deadline.now >= self.return_at
             && self.get_rank(&standby.node) < self.get_rank(&primary.node)
     }
@@ -426,16 +451,24 @@ impl LiveLane {
     }
 
     fn send_time_requests(&mut self, has_sent_segment: bool, deadline: &mut Deadline) {
+        let mut probe_at = self.shared.pacer.lock().get_probe_interval().map(|interval| self.probed_at + interval);
+        let standby_probe_at = probe_at.take_if(|_| self.get_probe_slot() == 1);
         let ([primary, standby], now) = (&mut self.links, deadline.now);
-        if let Some(standby) = standby
-            && standby.time_request.is_none()
-            && let ping_at = standby.time_requested_at + STANDBY_PING_INTERVAL
-            && ((has_sent_segment && ping_at <= now + MAX_ANCHOR_DELAY) || deadline.is_due(ping_at))
-        {
-            standby.request_time(&self.shared, now);
+        if let Some(standby) = standby.as_mut().filter(|standby| standby.time_request.is_none()) {
+            let is_primary_limited = primary.as_ref().is_some_and(|primary| primary.credit.is_some());
+            let ping_at = standby.time_requested_at
+                + match is_primary_limited && standby.credit.is_none() {
+                    true => CREDIT_COMPARISON_INTERVAL,
+                    false => STANDBY_PING_INTERVAL,
+                };
+            if standby_probe_at.is_some_and(|probe_at| deadline.is_due(probe_at)) {
+                standby.request_time(&self.shared, now);
+                self.probed_at = now;
+            } else if (has_sent_segment && ping_at <= now + MAX_ANCHOR_DELAY) || deadline.is_due(ping_at) {
+                standby.request_time(&self.shared, now);
+            }
         }
         let Some(primary) = primary.as_mut().filter(|primary| primary.time_request.is_none()) else { return };
-        let probe_at = self.shared.pacer.lock().get_probe_interval().map(|interval| self.probed_at + interval);
         let mut request_at = probe_at.map_or(self.anchor_at, |probe_at| probe_at.min(self.anchor_at));
         let is_anchor_needed = self.shared.uplink.lock().anchor_needed_after.is_some();
         if is_anchor_needed {
@@ -453,6 +486,42 @@ impl LiveLane {
             primary.request_time(&self.shared, now);
             self.probed_at = now;
             self.has_requested_final_anchor = is_anchor_needed;
+        }
+    }
+
+    /// Returns the slot of the link whose round trips the pacer gets.
+    fn get_probe_slot(&self) -> usize {
+        usize::from(self.links[1].as_ref().is_some_and(|standby| Some(standby.node.id) == self.probes.node))
+    }
+
+    /// Notices when the pacer's probe is late, and repeats it on the other link.
+    fn check_probe(&mut self, deadline: &mut Deadline) {
+        let Some(short_round_trip) = self.shared.pacer.lock().get_short_round_trip() else {
+            self.probes.node = None;
+            return;
+        };
+        let (slot, now) = (self.get_probe_slot(), deadline.now);
+        let Some((_, sent_at)) = self.links[slot].as_ref().and_then(|link| link.time_request) else { return };
+        if deadline.is_due(self.probes.watch_probe(sent_at, short_round_trip, now))
+            && let Some(other_link) = &mut self.links[1 - slot]
+            && other_link.time_request.is_none()
+            && other_link.credit.is_none()
+            && deadline.is_due(self.probes.get_comparison_time())
+        {
+            other_link.request_time(&self.shared, now);
+            self.probes.start_comparison(now);
+        }
+    }
+
+    /// Gives the pacer the round trip of the request of `sent_at` that `node` in `slot` has answered, if that counts.
+    fn handle_round_trip(&mut self, slot: usize, node: NodeId, sent_at: Instant, now: Instant) {
+        let (probe_slot, mut pacer) = (self.get_probe_slot(), self.shared.pacer.lock());
+        let probe = self.links[probe_slot].as_ref().and_then(|link| link.time_request);
+        if slot == probe_slot {
+            pacer.add_round_trip(now - sent_at, self.probes.get_local_delay(sent_at, now), now);
+        } else if pacer.sum_windows() > 0 && probe.is_some_and(|(_, probe_sent_at)| probe_sent_at < sent_at) {
+            self.probes.change_node(node, now);
+            pacer.add_round_trip(now - sent_at, Duration::ZERO, now);
         }
     }
 
@@ -529,7 +598,7 @@ impl LiveLane {
             link.exclusion = is_excluded.then(|| (*epoch, replicas.clone(), now));
         }
         let lasting_exclusion = link.exclusion.take_if(|(.., since)| now >= *since + EXCLUSION_TIMEOUT);
-        let time_request = link.time_request;
+        let (node, time_request) = (link.node.id, link.time_request);
         if let Some(segment) = link.handle_answer(&self.shared, &message, now) {
             // The answer of a node that was paused says nothing about the current primary.
             let latency = now - segment.sent_at;
@@ -542,6 +611,7 @@ impl LiveLane {
         }
         match (message, time_request) {
             (NodeMessage::Placement { epoch, replicas }, _) => self.handle_placement(epoch, replicas, now),
+            (NodeMessage::LiveCredit(None), _) if slot == 1 => self.unlimited_standby = Some((node, now)),
             (NodeMessage::Position { replaced, position, is_other_history }, _) => {
                 if self.position.replace(&self.shared, &replaced, position) && is_other_history {
                     self.placement_epoch = 0;
@@ -552,9 +622,7 @@ impl LiveLane {
             (NodeMessage::Time { request_monotonic_time, time }, Some((expected, sent_at)))
                 if request_monotonic_time == expected =>
             {
-                if slot == 0 {
-                    self.shared.pacer.lock().add_round_trip(now - sent_at, now);
-                }
+                self.handle_round_trip(slot, node, sent_at, now);
                 let reply_monotonic_time = self.shared.platform.clock.get_monotonic_time();
                 let anchor = time.map(|(beacon, node_time)| Anchor {
                     beacon,

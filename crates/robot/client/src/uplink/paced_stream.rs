@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::shared::Shared;
 
 /// Bounds the time until a changed upload limit takes effect.
-const MAX_SLEEP: Duration = Duration::from_millis(250);
+pub(super) const MAX_SLEEP: Duration = Duration::from_millis(250);
 /// A handshake and a few small segments pass at once.
 const UNPACED_BYTES: usize = 4096;
 

@@ -42,8 +42,22 @@ pub enum Answer {
     Unavailable,
 }
 
+/// The delays of one node.
+#[derive(Clone, Copy, Default)]
+pub struct Slowness {
+    /// The delay of each answer to a time request.
+    pub time_delay: Duration,
+    /// The time between two answers on a backlog connection, and before the first.
+    pub backlog_delay: Duration,
+    /// Each time request stops all tasks for this long, also the robot's.
+    pub process_stall: Duration,
+    /// Replaces [`Store::credit`].
+    pub credit: Option<LiveCredit>,
+}
+
 #[derive(Default)]
 pub struct Store {
+    slow_nodes: BTreeMap<NodeId, Slowness>,
     pub entries: BTreeMap<(ChainId, u64), SavedEntry>,
     pub segments: Vec<(Lane, Segment)>,
     /// The size of all segments that were sent as urgent.
@@ -215,6 +229,10 @@ impl FakeCluster {
         self.network.set_host_state(&self.nodes[node.0 as usize].address, state);
     }
 
+    pub fn set_slowness(&self, node: NodeId, slowness: Slowness) {
+        self.lock_store().slow_nodes.insert(node, slowness);
+    }
+
     pub fn set_all_node_states(&self, state: HostState) {
         self.nodes.iter().for_each(|node| self.set_node_state(node.id, state));
     }
@@ -242,9 +260,13 @@ async fn serve_robot(
                 continue;
             }
         };
-        let mut replies = Vec::new();
+        let (mut replies, slowness) = (Vec::new(), store.lock().slow_nodes.get(&id).copied().unwrap_or_default());
+        if matches!(frame.decode()?, RobotMessage::TimeRequest { .. }) && !slowness.process_stall.is_zero() {
+            tokio::time::advance(slowness.process_stall).await;
+        }
         {
             let mut store = store.lock();
+            let credit = slowness.credit.or(store.credit);
             match frame.decode()? {
                 RobotMessage::Hello { lane: announced_lane, .. } => {
                     lane = announced_lane;
@@ -258,10 +280,14 @@ async fn serve_robot(
                 RobotMessage::Segment { is_expedited } => {
                     store.expedited_bytes += if is_expedited { frame.attachment.len() } else { 0 };
                     let reply = store.answer_segment(frame.attachment, lane, segment_count);
-                    match store.credit.filter(|_| lane == Lane::Live && !is_expedited) {
+                    match credit.filter(|_| lane == Lane::Live && !is_expedited) {
                         Some(credit) => {
                             let reply_at = Instant::now() + Duration::from_millis(credit.interval_ms.into());
                             delayed_replies.extend(reply.map(|reply| (reply_at, reply)));
+                        }
+                        None if lane == Lane::Backlog && !slowness.backlog_delay.is_zero() => {
+                            let start = delayed_replies.back().map_or(Instant::now(), |(reply_at, _)| *reply_at);
+                            delayed_replies.extend(reply.map(|reply| (start + slowness.backlog_delay, reply)));
                         }
                         None => replies.extend(reply),
                     }
@@ -272,11 +298,15 @@ async fn serve_robot(
                     replies.extend(store.capture.take_if(|_| lane == Lane::Live));
                     let (now, error) = (clock.get_wall_time(), Duration::from_millis(1).as_nanos() as i64);
                     let time = TimeInterval { earliest: now - error, latest: now + error };
-                    replies.push(NodeMessage::LiveCredit(store.credit));
+                    replies.push(NodeMessage::LiveCredit(credit));
                     replies.push(NodeMessage::Time {
                         request_monotonic_time: monotonic_time,
                         time: Some((Beacon::new(id, time, &key), time)),
                     });
+                    if !slowness.time_delay.is_zero() {
+                        let reply_at = Instant::now() + slowness.time_delay;
+                        delayed_replies.extend(replies.drain(..).map(|reply| (reply_at, reply)));
+                    }
                 }
                 RobotMessage::Position(_) | RobotMessage::Name(_) | RobotMessage::Report(_) => {}
                 RobotMessage::HeldPayloads { held, .. } => store.held_payloads = held,

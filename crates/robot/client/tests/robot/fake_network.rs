@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use cbb_platform::{BoxedStream, Listener, Network};
 use parking_lot::Mutex;
+use rand::Rng;
+use rand::rngs::StdRng;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -34,6 +37,10 @@ pub struct NetworkState {
     hosts: BTreeMap<String, Host>,
     pub uplink_bytes_per_second: Option<f64>,
     pub extra_one_way_delay: Duration,
+    /// The robots' machine stops its network for random times of this mean, and runs it for as long in between.
+    pub mean_stop_duration: Option<(Duration, StdRng)>,
+    /// The next or the current stop.
+    stop: Option<Range<Instant>>,
     /// All bytes that robots have sent, with TLS and framing.
     pub uplink_byte_count: usize,
     uplink_free_at: Option<Instant>,
@@ -54,6 +61,23 @@ impl FakeNetwork {
     pub fn cut_connections_silently(&self) {
         let state = &mut *self.0.lock();
         state.first_working_connection = state.attempt_count;
+    }
+
+    async fn wait_for_end_of_stop(&self) {
+        let (stop, now) = {
+            let (NetworkState { mean_stop_duration, stop, .. }, now) = (&mut *self.0.lock(), Instant::now());
+            let Some((mean, random)) = mean_stop_duration else { return };
+            let mut draw_duration = || mean.mul_f64(-(1.0 - random.random::<f64>()).ln());
+            let stop = stop.get_or_insert(now..now);
+            while stop.end <= now {
+                stop.start = stop.end + draw_duration();
+                stop.end = stop.start + draw_duration();
+            }
+            (stop.clone(), now)
+        };
+        if stop.contains(&now) {
+            sleep_until(stop.end).await;
+        }
     }
 
     fn compute_arrival_time(&self, byte_count: usize, is_uplink: bool) -> Instant {
@@ -80,12 +104,14 @@ impl FakeNetwork {
         let read = async move {
             let mut buffer = vec![0; 16 << 10];
             while let Ok(length @ 1..) = input.read(&mut buffer).await {
+                self.wait_for_end_of_stop().await;
                 let _ = sender.send((self.compute_arrival_time(length, is_uplink), buffer[..length].to_vec()));
             }
         };
         let write = async {
             while let Some((arrival_time, bytes)) = receiver.recv().await {
                 sleep_until(arrival_time).await;
+                self.wait_for_end_of_stop().await;
                 let _ = host_state.wait_for(|state| *state == HostState::Up).await.map(drop);
                 if connection_number >= self.0.lock().first_working_connection {
                     let _ = output.write_all(&bytes).await;

@@ -12,4 +12,5 @@ mod payloads;
 mod power_loss;
 mod redelivery;
 mod restart;
+mod slow_nodes;
 mod spool;

@@ -8,6 +8,7 @@ use cbb_client::{Robot, RobotOptions};
 use cbb_format::{SequenceRange, TimeInterval};
 use cbb_platform::Clock;
 use cbb_protocol::robot::Lane;
+use rand::SeedableRng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -238,6 +239,19 @@ async fn uploads_a_long_backlog_faster_than_one_connection_can() {
     println!("bytes_per_second={bytes_per_second:.0} received_bytes={received_bytes}");
     assert!(bytes_per_second > 36e6 && received_bytes < 101_000_000);
     assert!(store.verify_chain(robot.get_chain()).len() as u64 > LONG_BACKLOG_EVENT_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_fast_from_a_machine_whose_network_stops_half_of_the_time() {
+    for (seed, mean_ms) in [(1, 20), (3, 40), (5, 80)] {
+        let (cluster, robot) = start_with_long_backlog().await;
+        let mean = Duration::from_millis(mean_ms);
+        cluster.network.0.lock().mean_stop_duration = Some((mean, SeedableRng::seed_from_u64(seed)));
+        let start = Instant::now();
+        robot.wait_until_saved().await;
+        println!("mean={mean:?} elapsed={:?}", start.elapsed());
+        assert!(start.elapsed() < 7 * SECOND);
+    }
 }
 
 #[tokio::test(start_paused = true)]
