@@ -254,3 +254,49 @@ The product has one further later commit, which intersects two sets of sequence 
 
 **The questions.** Is release 0.4.0 slower than aa3b9270 on the same 48 servers, or were its hosts busier? Where does its time go before the work on slow machines, also with a tenth of the servers at half of their CPU,
 and where after it? One machine cannot hold the storm, and has neither 48 links nor 16 replica groups whose slowest ends the storm.
+
+**The method** is that of the first section, with 20 robot machines. Each build ran its own simulator, and each run had its full audit, which was clean. The four runs followed each other within 25 minutes on the same
+machines, once each. The hosts' load moved between machines from run to run. A server "at half CPU" had a real-time process on each core that ran for 10 ms of every 20.
+
+**The limit is 18 s.** Three copies of the backlog are 148 GB. The median server received 184 MB/s in its best three seconds, which is 8.8 GB/s on 48, and live traffic takes 0.5 GB/s of that. This is a measured
+rate, and no specification of a link. The CPU's floor is 430 core-seconds, or 2 s on these cores. An export's limit is 0.27 s, as above.
+
+### Before
+
+| | aa3b9270 | 0.4.0 (f3a6b9d7) | 0.4.0, five servers at half CPU | 0.4.0 without the tick of small batches, and `tolerated_commit_delay_ms = 35` |
+|---|---|---|---|---|
+| Drain, in s; over the limit | 160; 8.9 | 31; 1.7 | 61; 3.4 | 46; 2.6 |
+| Server core-seconds; events per core-second | 4,594; 99,000 | 1,534; 220,000 | 2,084; 175,000 | 1,753; 200,000 |
+| Robots have their first acknowledgement: half; 90%; last | Not reported | 3; 5; 7 | 3; 5; 6 | 3; 5; 6 |
+| Robots have uploaded | Not reported | 20; 26; 31 | 20; 31; 61 | 20; 34; 46 |
+| Servers have replicated their part | 64; 151; 157 | 23; 29; 30 | 23; 49; 51 | 21; 39; 44 |
+| Live acknowledgement, in ms: median; p99 | 121; 209 | 139; 283 | 133; 299 | 127; 207 |
+| Export, in s: median; p99 | 1.41; 5.6 | 1.01; 2.9 | 0.60; 2.7 | 0.67; 1.7 |
+| The same in the storm's first 20 s: median; worst of about 80 | Not reported | 1.21; 5.4 | 1.01; 5.7 | 0.84; 1.7 |
+| The fullest server over the mean | 1.39 | 1.19 | 1.17 | 1.22 |
+| **A server's four cores until 90% of the servers had finished** | | | | |
+| Computing in the node | 0.54 | 1.08 | 0.78 | 0.85 |
+| Sending and receiving in the tunnel, and all other busy time | 0.65 | 1.16 | 1.08 | 0.92 |
+| Idle while a disk request is open | 0.06 | 0.05 | 0.05 | 0.07 |
+| Taken by the host | 0.23 | 0.16 | 0.10 | 0.25 |
+| Idle | 2.51 | 1.54 | 1.98 | 1.91 |
+| The node's threads, runnable without a core | 0.47 | 1.88 | 1.30 | 1.23 |
+| Cores that the host took of a server: median; 90%; most | 0.0; 0.6; 2.0 | 0.1; 0.3; 1.1 | 0.1; 0.1; 0.6 | 0.1; 1.0; 2.0 |
+| The same of a robot machine's eight | 0.1; 1.6; 2.0 | 0.1; 1.1; 3.8 | 0.1; 2.6; 4.3 | 0.0; 1.0; 1.1 |
+
+**Release 0.4.0 is no regression.** It was faster than aa3b9270 in each of its three runs, also in the last, in which the hosts took as much of the servers.
+
+**Why the last were last.**
+
+- *aa3b9270: a slower machine, and waiting for it.* The host took 1.9 and 1.5 cores of two of the last three servers. For its last 115 s the storm drained at under 500,000 events/s.
+- *0.4.0, first and second run: a slower robot machine.* We had expected the five slowed servers, and at first took the 61 s for their effect. But they kept a median of 4 MB in transit. The 25 last robots all ran on one
+  robot machine, of which the host took 4.3 cores. It still had 1.2 idle cores, and sent 18 to 50 MB/s where the others sent over 100. Its robots' pacers took their own scheduling delay for a queue on the link.
+  The last one sent under 4,000 events/s for 10 s, to idle servers.
+- *The last run: slower servers.* Those of which the host took 1 to 2 cores lowered their limit on transfers to about 1 MB.
+
+**What else the runs show.**
+
+- The tick of small batches saves no CPU at this size: the live loops used 0.21 cores with and without it. The run without it met the live limit, but its robot machines were also the quietest.
+- The node's threads waited for a core for longer than they ran, while 1.5 cores were idle. These machines' kernel is started with `sched_vcpu_pack=15 preempt=none`, which we take for the cause; we did not change it.
+  An export's threads waited two to five times as long as they ran, so each of its steps costs about three times its idle time.
+- Replica groups have removed the uneven placement: the fullest server is within 1.3 times the mean in all three runs.
