@@ -768,7 +768,7 @@ class RegistryGap(JsonObject):
 
 
 class Header(JsonObject):
-    version: int = Field(default=1, ge=1, le=5)
+    version: int = Field(default=1, ge=1, le=6)
     fleet: Bytes16
     selection: Selection
     site: Site
@@ -942,8 +942,8 @@ def decompress_block(block: bytes) -> bytes:
 
 def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
     """Return the manifest and the other sections, all covered by a recorder key's signature."""
-    preambles = tuple(b"cbb bundle\n" + bytes([version]) for version in range(1, 6))
-    require(data.startswith(preambles), "the file is not a bundle of version 1 to 5")
+    preambles = tuple(b"cbb bundle\n" + bytes([version]) for version in range(1, 7))
+    require(data.startswith(preambles), "the file is not a bundle of version 1 to 6")
     reader = Reader(data, offset=12)
     sections = []
     while not reader.is_at_end():
@@ -2600,9 +2600,8 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         boot_start, zone_start = (
             get_time(seals[1], seal.zone_since_monotonic_time) for seal in seals[:2]
         )
-        lead_start = max(
-            window.earliest, enrolled_at if boot_start.earliest >= enrolled_at else MIN
-        )
+        boot_time = boot_start.latest if header.version >= 6 else boot_start.earliest
+        lead_start = max(window.earliest, enrolled_at if boot_time >= enrolled_at else MIN)
         deadline = min(window.latest, lead_start + FIRST_LOCATION_LEAD_NS)
         require(zone_start.latest <= deadline, f"{subject} have their first zone too late")
 

@@ -42,3 +42,21 @@ same summary, and the same events in the same order. Only the `time_basis` of 76
 
 A narrower question about such a bundle can end before a robot's first zone. That robot is then `unlocated`, as after a full read. The bundle
 has none of its events, so an event within the uncertainty of the window's end is not listed.
+
+## A start at the enrolment
+
+A window that began over 5 s before the robots' enrolment still read the whole site, if the robots started at once. A full read counts the 5 s from the enrolment unless boot 1 certainly
+preceded it. The record did so only if boot 1 certainly followed it, and a seal cannot show that of a start within the clock's uncertainty. Every simulated robot starts at the instant of its enrolment.
+
+| Option | Result |
+|---|---|
+| Enrol the simulated robots a second earlier | Rejected. It changes the workload, and a real agent that starts at once has the same doubt |
+| Relax the rule within version 5 | Rejected. The released verifiers would call such a bundle forged |
+| Version 6, in which the record has the rule of the full read | Chosen |
+
+A seal's estimate can be wider than the bounds of a full read. So the replica also dates boot 1 from its summaries, which have the same anchors and receipts, and reads a robot that those date before its enrolment.
+A verifier cannot repeat that check. A dishonest recorder can thus call a robot `elsewhere` that started within the seal's uncertainty before its enrolment, and that a full read calls `unlocated`.
+The bundle still proves that this robot had no event before its first zone, and ran for at most 5 s without one.
+
+**This does not explain the large fleet's investigations of 38 s.** Their answers had 2.4 million events, so the robots were selected, and not merely read. Without `run.history_s`, a simulated robot
+reports no zone until all robots have enrolled and connected. If that takes over 5 s, a full read calls it `unlocated`, and no record may say otherwise.

@@ -14,7 +14,7 @@ VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
 RECORD = json.loads((VECTOR_DIRECTORY / "record.json").read_bytes())
 BUNDLES = [
     {**vector, "directory": VECTOR_DIRECTORY / directory}
-    for directory in ["bundles", *(f"bundles-version-{version}" for version in range(1, 5))]
+    for directory in ["bundles", *(f"bundles-version-{version}" for version in range(1, 6))]
     for vector in json.loads((VECTOR_DIRECTORY / directory / "index.json").read_bytes())
 ]
 ROBOT_KEYS = [bytes.fromhex(RECORD["robot_key"]["public_key"])]

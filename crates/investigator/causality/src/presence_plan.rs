@@ -1,9 +1,9 @@
 //! Builds a robot's [`PresenceRecord`] from the summaries and the seals in an index.
 
-use cbb_format::{Seal, Summary, SummaryFlags, system};
+use cbb_format::{ClockReading, Seal, SealBody, Summary, SummaryFlags, system};
 
 use crate::geometry::Overlap;
-use crate::narrowing::has_branches;
+use crate::narrowing::{estimate_inner_time, has_branches};
 use crate::presence_holes::StatedChain;
 use crate::presence_planner::{PoseNeighbours, PresencePlanner};
 use crate::presence_prefix::can_end_prefix;
@@ -171,8 +171,21 @@ impl PresencePlanner<'_> {
         record.seals.reverse();
         record.references.retain(|_| record.holes.is_empty() || record.prefix.is_some());
         Ok((!record.holes.is_empty() || record.spans_window(self.window.add_max_delay(), self.policy))
-            && record.is_first_zone_prompt(self.window, self.policy)
+            && record.is_first_zone_prompt(self.window, self.policy, |boot_start| {
+                self.can_follow_enrolment(&record.seals[0].body, boot_start)
+            })
             && record.check_prefix().is_ok())
+    }
+
+    /// Returns whether a full read would not date boot 1 before the enrolment. `seal` ends the prefix, and seals
+    /// give `boot_start`. If that leaves a doubt, the summaries decide, which have the anchors and receipts of a full read.
+    fn can_follow_enrolment(&self, seal: &SealBody, boot_start: Interval) -> bool {
+        let enrolled_at = self.policy.earliest_plausible_time;
+        let clocks =
+            ClockReading { boot: seal.boot, monotonic_time: seal.zone_since_monotonic_time, wall_time: 0, hlc: 0 };
+        let estimate_start = || estimate_inner_time(self.summaries, seal.zone_since_sequence, clocks, self.policy);
+        boot_start.earliest >= enrolled_at
+            || (boot_start.latest >= enrolled_at && estimate_start().interval.latest >= enrolled_at)
     }
 
     /// Returns whether the lines that lead into and out of the zone intervals of `record` miss `region`. The boxes

@@ -5,7 +5,7 @@
 use cbb_format::system::{self, is_redactable_type, is_system_type};
 use cbb_format::{Compression, DecodedSegment, Entry, Hash, Payload, Seal, SealBody, Segment, SegmentBuilder};
 
-use crate::{ClockPolicy, FIRST_LOCATION_LEAD_NS, MAX_HISTORY_ENTRIES, PresenceRecord, Window};
+use crate::{ClockPolicy, FIRST_LOCATION_LEAD_NS, Interval, MAX_HISTORY_ENTRIES, PresenceRecord, Window};
 
 /// A robot with a larger uncompressed prefix is read in full.
 const MAX_PREFIX_BYTES: usize = 256 << 10;
@@ -89,16 +89,24 @@ impl PresenceRecord {
         is_valid.then_some(()).ok_or("their prefix has an event, a location or a discontinuity")
     }
 
+    /// Returns the bounds that the seals give on the start of boot 1 and on the first zone, if the record has a prefix.
+    fn get_prefix_times(&self, policy: &ClockPolicy) -> Option<[Interval; 2]> {
+        let (Some(_), [seal, next, ..]) = (&self.prefix, &self.seals[..]) else { return None };
+        Some([seal, next].map(|seal| self.get_time_at(&next.body, seal.body.zone_since_monotonic_time, policy)))
+    }
+
     /// Returns whether the zone after the prefix, if there is one, certainly stands for the start of `window`.
     ///
-    /// The lead counts from the enrolment only if boot 1 certainly began after it. For example, a robot that records
-    /// before its enrolment must be located within [`FIRST_LOCATION_LEAD_NS`] of `window.from`.
-    pub fn is_first_zone_prompt(&self, window: Window, policy: &ClockPolicy) -> bool {
-        let (Some(_), [seal, next, ..]) = (&self.prefix, &self.seals[..]) else { return self.prefix.is_none() };
-        let [boot_start, zone_start] =
-            [seal, next].map(|seal| self.get_time_at(&next.body, seal.body.zone_since_monotonic_time, policy));
-        let enrolled_at = policy.earliest_plausible_time;
-        let start = if boot_start.earliest >= enrolled_at { window.from.max(enrolled_at) } else { window.from };
-        zone_start.latest <= window.to.min(start.saturating_add(FIRST_LOCATION_LEAD_NS))
+    /// The lead counts from the enrolment only if `follows_enrolment` accepts the bounds on the start of boot 1. For example,
+    /// a robot that records before its enrolment must be located within [`FIRST_LOCATION_LEAD_NS`] of `window.from`.
+    pub fn is_first_zone_prompt(
+        &self,
+        window: Window,
+        policy: &ClockPolicy,
+        follows_enrolment: impl FnOnce(Interval) -> bool,
+    ) -> bool {
+        let Some([boot_start, zone_start]) = self.get_prefix_times(policy) else { return self.prefix.is_none() };
+        let is_prompt = |start: i64| zone_start.latest <= window.to.min(start.saturating_add(FIRST_LOCATION_LEAD_NS));
+        is_prompt(window.from) || (is_prompt(policy.earliest_plausible_time) && follows_enrolment(boot_start))
     }
 }

@@ -1,8 +1,8 @@
 //! Decides whether one robot is selected, and which spans of it are missing.
 
 use cbb_causality::{
-    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, Hole, MissingSpan, Presence, PresenceRecord, Reason,
-    TimeBasis, Window, find_missing_spans, find_presence_range,
+    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, Hole, Interval, MissingSpan, Presence, PresenceRecord,
+    Reason, TimeBasis, Window, find_missing_spans, find_presence_range,
 };
 use cbb_format::system::is_system_type;
 use cbb_format::{ChainId, Seal, StreamClass};
@@ -267,7 +267,11 @@ impl Assessor<'_> {
         let window = if header.version >= BundleVersion::V4 { self.window.add_max_delay() } else { self.window };
         self.coverage.location = create_location(presence.locate(&header.get_area(), window, &policy), &presence.seals);
         (self.coverage.is_final, self.coverage.sources) = (presence.is_final, presence.sources.clone());
-        if !presence.is_first_zone_prompt(self.window, &policy) {
+        let follows_enrolment = |boot_start: Interval| {
+            let time = if header.version >= BundleVersion::V6 { boot_start.latest } else { boot_start.earliest };
+            time >= policy.earliest_plausible_time
+        };
+        if !presence.is_first_zone_prompt(self.window, &policy, follows_enrolment) {
             // A part of the gathered window can end before the robot's first zone.
             self.coverage.location = create_location(Presence::Unknown, &[]);
             let is_part = header.gathered_selection.is_some();

@@ -16,9 +16,11 @@ pub enum BundleVersion {
     V3 = 3,
     /// Has no suspensions and no deferred payloads, and omits a late event from before its robot's enrolment.
     V4 = 4,
+    /// Counts the lead of a presence record's first zone from the enrolment only if boot 1 certainly followed that.
+    V5 = 5,
     /// The current version.
     #[default]
-    V5 = 5,
+    V6 = 6,
 }
 
 impl BundleVersion {
@@ -44,6 +46,7 @@ impl TryFrom<u8> for BundleVersion {
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
             5 => Ok(Self::V5),
+            6 => Ok(Self::V6),
             _ => Err(VerifyError::UnsupportedVersion { actual, supported: Self::default().into() }),
         }
     }

@@ -48,6 +48,17 @@ fn robot_with_a_prompt_first_zone_is_elsewhere_without_its_events() {
 }
 
 #[test]
+fn robot_that_starts_at_its_enrolment_is_elsewhere_without_its_events_in_a_much_earlier_window() {
+    let mut robots = [record_first_start("cart", 2000, |_| {})];
+    robots[0].record.placements[0].from = at(1000);
+    let selection = Selection { from: at(-20_000), ..select_dock() };
+    let answer = verify(&export(&robots, selection.clone()), 0).unwrap().answer;
+    assert_eq!(answer.get_robots()[0].get_entry_count(), 0);
+    assert_eq!(answer.get_summary().elsewhere, ["cart"]);
+    assert_eq!(evaluate_all(&robots, selection).get_summary().elsewhere, ["cart"]);
+}
+
+#[test]
 fn robot_is_unlocated_after_an_event_without_a_location_or_with_a_late_first_zone() {
     let early_event = record_first_start("cart", 2000, |robot| _ = robot.record(at(1500), Input::new("event")));
     for robot in [early_event, record_first_start("cart", 5100, |_| {})] {
@@ -68,14 +79,15 @@ fn robot_is_unlocated_in_a_part_of_the_window_that_ends_before_its_first_zone() 
     }
 }
 
-/// Returns a robot with a random first start, which can lack a segment or its last ones.
-fn record_random_start(random: &mut StdRng) -> Robot {
+/// Returns a robot with a random first start, which can lack a segment or its last ones, and the time of that start.
+fn record_random_start(random: &mut StdRng) -> (Robot, i64) {
     let mut robot = Robot::enroll("cart", START);
     if random.random_bool(0.5) {
         robot.shut_down(at(1));
     }
     let mut time_ms = random.random_range(2..4000);
-    robot.boot(at(time_ms));
+    let boot_time = at(time_ms);
+    robot.boot(boot_time);
     let has_watermarks = random.random_bool(0.7);
     if has_watermarks {
         robot.list_sources(time_ms, &["planner"]);
@@ -116,7 +128,7 @@ fn record_random_start(random: &mut StdRng) -> Robot {
     if random.random_bool(0.2) {
         robot.record.placements[0].from = at(random.random_range(0..6000));
     }
-    robot
+    (robot, boot_time)
 }
 
 #[test]
@@ -124,7 +136,7 @@ fn record_with_a_prefix_gives_the_summary_of_a_full_read() {
     let (mut covered_count, mut incomplete_count) = (0, 0);
     for seed in 0..2000 {
         let mut random = StdRng::seed_from_u64(seed);
-        let robots = [record_random_start(&mut random)];
+        let robots = [record_random_start(&mut random).0];
         let from = at(random.random_range(-6000..6000));
         let selection = Selection { from, to: from + at(random.random_range(0..12_000)) - START, ..select_dock() };
         let answer = query(&robots, selection.clone());
@@ -136,4 +148,28 @@ fn record_with_a_prefix_gives_the_summary_of_a_full_read() {
         *(if answer.get_robots()[0].is_covered() { &mut covered_count } else { &mut incomplete_count }) += 1;
     }
     assert!(covered_count > 100 && incomplete_count > 10, "covered={covered_count} incomplete={incomplete_count}");
+}
+
+#[test]
+fn record_of_a_start_close_to_the_enrolment_gives_the_location_of_a_full_read() {
+    let (mut prefix_count, mut early_count) = (0, 0);
+    for seed in 0..3000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut robot, boot_time) = record_random_start(&mut random);
+        // The anchors' uncertainty is 1 ms, and grows by 0.2 ms a second.
+        let offset_ns = random.random_range(-2_000_000..5_000_000);
+        robot.record.placements[0].from = boot_time + offset_ns;
+        let (robots, selection) = ([robot], Selection { from: at(-20_000), ..select_dock() });
+        let answer = query(&robots, selection.clone());
+        if has_prefix(&answer) {
+            let [actual, expected] = [answer, evaluate_all(&robots, selection)].map(|answer| {
+                let summary = answer.get_summary().clone();
+                (summary.covered, summary.incomplete, summary.selected, summary.elsewhere, summary.unlocated)
+            });
+            assert_eq!(actual, expected, "seed={seed}");
+            prefix_count += 1;
+            early_count += usize::from(offset_ns > 0);
+        }
+    }
+    assert!(prefix_count > 100 && early_count > 20, "prefix_count={prefix_count} early_count={early_count}");
 }

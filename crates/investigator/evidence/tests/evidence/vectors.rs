@@ -20,6 +20,8 @@ const VERSION_2_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..
 const VERSION_3_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-3");
 /// What the release with version 4 wrote.
 const VERSION_4_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-4");
+/// What release 0.4.0 wrote.
+const VERSION_5_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-5");
 
 /// Returns what any verifier must compute. An event is `[robot, sequence, context, earliest, latest]`.
 fn describe_answer(bundle: &VerifiedBundle) -> Value {
@@ -99,6 +101,11 @@ fn version_4_vectors_give_their_stated_results() {
 }
 
 #[test]
+fn version_5_vectors_give_their_stated_results() {
+    assert!(!check_vectors(Path::new(VERSION_5_DIRECTORY)).is_empty());
+}
+
+#[test]
 fn version_byte_must_equal_the_signed_version() {
     for (directory, version) in [
         (DIRECTORY, 1),
@@ -107,6 +114,7 @@ fn version_byte_must_equal_the_signed_version() {
         (VERSION_2_DIRECTORY, 3),
         (VERSION_3_DIRECTORY, 4),
         (VERSION_4_DIRECTORY, 5),
+        (VERSION_5_DIRECTORY, 6),
     ] {
         let mut file = fs::read(Path::new(directory).join("zone.cbb")).unwrap();
         file[b"cbb bundle\n".len()] = version;

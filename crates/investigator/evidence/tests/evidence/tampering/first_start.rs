@@ -1,6 +1,6 @@
 //! Bundles whose window contains a robot's first start, and forgeries of the prefix of its presence record.
 
-use cbb_evidence::{BundleContents, Placement};
+use cbb_evidence::{BundleContents, Placement, Selection};
 use cbb_format::{Compression, DecodedSegment, Hash, SegmentBuilder};
 
 use super::Suite;
@@ -52,6 +52,14 @@ impl Suite {
         let late = record_first_start("cart", 5100, |_| {});
         let file = forge(&plain, |contents| replace_presence(contents, &late, read_prefix(&late, 2)));
         self.reject("first-start-with-late-zone", "The first zone follows the enrolment by 5.1 s", 0, "too late", file);
+
+        let mut robots = [record_first_start("cart", 2000, |_| {})];
+        robots[0].record.placements[0].from = at(1000);
+        let at_enrolment = export(&robots, Selection { from: at(-20_000), ..select_first_start() });
+        let description = "Boot 1 begins at the enrolment, 21 s into the window";
+        self.accept("first-start-at-enrolment", description, 0, at_enrolment.clone());
+        let file = forge(&at_enrolment, |contents| contents.evidence.robots[0].record.placements[0].from = at(1500));
+        self.reject("first-start-before-enrolment", "Boot 1 begins 0.5 s before the enrolment", 0, "too late", file);
 
         let file = forge(&plain, |contents| {
             let placements = &mut contents.evidence.robots[0].record.placements;
