@@ -9,4 +9,4 @@ the 20 million that were not read. The 20 kept reports of `lost_event` were all 
 
 **Fix.** The final audit repeats an export that is refused for overload, for up to 10 minutes. An event that it could not read is an `unreadable_event`, which fails the run as `lost_event` does.
 
-**Test.** `event_of_unavailable_replicas_is_unreadable_and_not_lost`. The large run has not been repeated.
+**Tests.** `event_of_unavailable_replicas_is_unreadable_and_not_lost`, `repeats_an_export_only_while_it_is_refused_for_overload_and_until_the_timeout`. The large run has not been repeated.

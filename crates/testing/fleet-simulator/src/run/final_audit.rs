@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_api::ApiError;
 use cbb_api::query::ExportRequest;
-use cbb_api::{ApiError, Client};
 use cbb_evidence::Threads;
 use cbb_retrieval::fetch_bundle;
 use futures::{StreamExt, stream};
@@ -108,11 +108,14 @@ fn list_site_selections(world: &World, site_index: usize) -> Vec<Selection> {
     selections
 }
 
-/// Exports `request`, and waits out refusals for overload, which the other partitions' audits can cause.
-async fn fetch_admitted_bundle(client: &Client, request: &ExportRequest) -> Result<Bytes, ApiError> {
+/// Calls `fetch`, and waits out refusals for overload, which the other partitions' audits can cause.
+async fn fetch_admitted_bundle<F>(fetch: impl Fn() -> F) -> Result<Bytes, ApiError>
+where
+    F: Future<Output = Result<Bytes, ApiError>>,
+{
     let deadline = tokio::time::Instant::now() + OVERLOAD_TIMEOUT;
     loop {
-        let result = fetch_bundle(client, request).await;
+        let result = fetch().await;
         match result.as_ref().err().and_then(ApiError::get_retry_delay) {
             Some(delay) if tokio::time::Instant::now() < deadline => tokio::time::sleep(delay).await,
             _ => return result,
@@ -124,7 +127,7 @@ async fn audit_selection(world: Arc<World>, selection: Selection, endpoint_index
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
     let request = ExportRequest::new(selection.to_request(&world.plan));
-    match fetch_admitted_bundle(&client, &request).await {
+    match fetch_admitted_bundle(|| fetch_bundle(&client, &request)).await {
         Ok(bundle) => {
             let audit = move || {
                 let context =
@@ -178,4 +181,29 @@ pub async fn audit_all_events(world: &Arc<World>, group: Option<&mut PartitionGr
         total
     };
     Ok(audits.fold(AuditResult::default(), merge_result).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// Returns whether an export succeeds that is refused with `retry_after_s` for `refusal_seconds`, and after how many seconds.
+    async fn fetch_during_refusals(retry_after_s: Option<u32>, refusal_seconds: u64) -> (bool, u64) {
+        let body = serde_json::json!({"code": "unavailable", "message": "refused", "retry_after_s": retry_after_s});
+        let start = Instant::now();
+        let fetch = || {
+            let refusal = ApiError::Refused(serde_json::from_value(body.clone()).unwrap());
+            std::future::ready((start.elapsed().as_secs() >= refusal_seconds).then(Bytes::new).ok_or(refusal))
+        };
+        (fetch_admitted_bundle(fetch).await.is_ok(), start.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeats_an_export_only_while_it_is_refused_for_overload_and_until_the_timeout() {
+        assert_eq!(fetch_during_refusals(Some(2), 99).await, (true, 100));
+        assert_eq!(fetch_during_refusals(None, 99).await, (false, 0));
+        assert_eq!(fetch_during_refusals(Some(2), u64::MAX).await, (false, OVERLOAD_TIMEOUT.as_secs()));
+    }
 }
