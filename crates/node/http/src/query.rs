@@ -22,7 +22,7 @@ use cbb_evidence::{Answer, AnswerSummary, Circle, DecodedRobot, Redaction, Selec
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
 use cbb_query::{BundleSources, PartIssuer, QueryError, QueryResult};
-use cbb_warning::{Warning, WarningKind};
+use cbb_warning::WarningKind;
 use tokio::sync::{mpsc, oneshot};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -265,8 +265,7 @@ pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl
         .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
     // The requester of a path's proof has asked for no coverage.
     let answer_warnings = summary.warnings.iter().filter(|warning| warning.kind != WarningKind::PathWithoutCoverage);
-    let warnings =
-        Vec::from_iter(answer_warnings.cloned().chain(log.warning.as_deref().map(Warning::from_unverifiable_bundle)));
+    let warnings = Vec::from_iter(answer_warnings.cloned().chain(log.list_warnings()));
     let attested_count = [(ATTESTED_CAUSES_HEADER, summary.omitted_context_count.to_string())];
     (
         describe_result(result),

@@ -55,6 +55,8 @@ pub enum WarningKind {
     FindingLimitReached,
     /// The exported bundle does not verify with the cluster's trust root.
     BundleUnverifiable,
+    /// The transparency log did not answer, so the exported bundle can lack proofs that the log has.
+    LogProofsUnavailable,
     /// The node is of a release that states no warnings.
     WarningsUnavailable,
     /// No robot of the selection was at the site.
@@ -110,6 +112,7 @@ impl WarningKind {
             | Self::NodesUnavailable
             | Self::FindingLimitReached
             | Self::BundleUnverifiable
+            | Self::LogProofsUnavailable
             | Self::WarningsUnavailable
             | Self::Other => Severity::Incomplete,
             Self::NoRobots
@@ -171,6 +174,14 @@ impl Warning {
             "The bundle does not verify with the cluster's trust root: {cause}. Check `cbb log status`, and export again."
         );
         Self::new(WarningKind::BundleUnverifiable, message)
+    }
+
+    /// Returns the warning of a bundle for which a request to the transparency log has failed because of `cause`.
+    pub fn from_unavailable_proofs(cause: &str) -> Self {
+        let message = format!(
+            "The bundle can lack its proofs from the transparency log: {cause}. Check `cbb log status`, and export again."
+        );
+        Self::new(WarningKind::LogProofsUnavailable, message)
     }
 
     /// Returns the warning of every answer whose selection has no robot.

@@ -223,6 +223,8 @@ mod case_tests;
 #[cfg(test)]
 mod payload_tests;
 #[cfg(test)]
+mod proof_tests;
+#[cfg(test)]
 mod registration_tests;
 #[cfg(test)]
 mod stream_tests;

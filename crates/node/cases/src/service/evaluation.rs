@@ -266,7 +266,7 @@ impl CaseJob {
         let (components, case, queries) = (&self.components, &self.case, self.open_queries());
         let number = case.bundle.as_ref().map_or(1, |bundle| bundle.number + 1);
         let mut warnings = result.get_answer().get_summary().warnings.clone();
-        warnings.extend(sources.warning.as_deref().map(cbb_warning::Warning::from_unverifiable_bundle));
+        warnings.extend(sources.list_warnings());
         let warnings = serde_json::to_string(&warnings).expect("a warning has only strings");
         let append = |mut file: SpillVec<u8>, chunk: Bytes| std::future::ready(file.write_all(&chunk).map(|()| file));
         let body = result.into_bundle(&queries.create_part_issuer(&case.owner, Default::default()), sources);

@@ -9,6 +9,7 @@ use cbb_evidence::{Answer, DecodeOptions, EventId, Evidence, Selection, Streamed
 use cbb_merkle::{LogProofs, VerifiedLog};
 use cbb_platform::WorkClass;
 use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
+use cbb_warning::Warning;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
@@ -44,13 +45,23 @@ pub struct BundleSources {
     pub(crate) exported_at: i64,
     /// Why the bundle will not verify with the cluster's present trust root.
     pub warning: Option<String>,
-    /// Whether the cause of `warning` can be that this node is cut off from the log.
+    /// Why the log did not supply the proofs of a cluster without witnesses.
+    pub(crate) proof_failure: Option<String>,
+    /// Whether the cause of `warning` or `proof_failure` can be that this node is cut off from the log.
     pub is_degraded: bool,
     /// Whether the cause of `warning` can be a change of the registry or the log during the export.
     pub(crate) is_retryable: bool,
     /// Whether the cause can be a new fork, which the log or the registry has yet to reach. The log tracks its
     /// progress by sequence number, so it cannot say that itself.
     pub(crate) is_log_behind: bool,
+}
+
+impl BundleSources {
+    /// Returns the warnings that the bundle has beside those of its answer.
+    pub fn list_warnings(&self) -> Vec<Warning> {
+        let unverifiable = self.warning.as_deref().map(Warning::from_unverifiable_bundle);
+        unverifiable.into_iter().chain(self.proof_failure.as_deref().map(Warning::from_unavailable_proofs)).collect()
+    }
 }
 
 /// Where an export sends the parts that its client can fetch before the result is known.
@@ -118,8 +129,13 @@ impl ScopedEngine {
     where
         F: Future<Output = (Result<(Answer, BundleSources), QueryError>, QuerySession)>,
     {
-        let (mut log, mut retry_count) =
-            (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN, outage_deadline: None }, 0);
+        let mut log = ProofSource {
+            transparency: transparency.clone(),
+            min_roster_time: i64::MIN,
+            outage_deadline: None,
+            failure: Arc::default(),
+        };
+        let mut retry_count = 0;
         let deadline = Instant::now() + WITNESS_TIMEOUT;
         // All attempts share it.
         let first_outage_deadline = OnceLock::new();
@@ -131,7 +147,7 @@ impl ScopedEngine {
                 let outage_deadline =
                     is_cut_off.then(|| *first_outage_deadline.get_or_init(|| Instant::now() + OUTAGE_PROOF_TIMEOUT));
                 was_cut_off.store(is_cut_off, Ordering::Relaxed);
-                attempt(session, ProofSource { outage_deadline, ..log.clone() })
+                attempt(session, ProofSource { outage_deadline, failure: Arc::default(), ..log.clone() })
             };
             let (result, evidence) = self.run_attempts(start_attempt).await?;
             if evidence.warning.is_some() && !was_cut_off.load(Ordering::Relaxed) {
@@ -309,7 +325,10 @@ async fn finish_export(
                 "a fork may await its finding, which needs a leader of the control plane: {mismatch}"
             )));
         }
-        let (is_degraded, is_retryable) = (warning.is_some(), warning.is_some());
+        // The answer of a node that is cut off already has a warning, and makes the client ask another node.
+        let proof_failure = log.failure.get().filter(|_| log.outage_deadline.is_none()).cloned();
+        let (is_degraded, is_retryable) = (warning.is_some() || proof_failure.is_some(), warning.is_some());
+        let sources = BundleSources { proof_failure, ..sources };
         return Ok((answer, BundleSources { warning, is_degraded, is_retryable, is_log_behind: true, ..sources }));
     }
     let elapsed = started_at.elapsed();

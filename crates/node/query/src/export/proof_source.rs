@@ -1,6 +1,7 @@
 //! Where an export gets its proofs from the transparency log.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cbb_format::{ChainId, RobotId};
@@ -22,6 +23,8 @@ pub(crate) struct ProofSource {
     pub(crate) min_roster_time: i64,
     /// On a node that is cut off from the control plane, when the export goes without further proofs.
     pub(crate) outage_deadline: Option<Instant>,
+    /// The cause of the attempt's first request that returned no proofs.
+    pub(crate) failure: Arc<OnceLock<String>>,
 }
 
 impl ProofSource {
@@ -43,13 +46,17 @@ impl ProofSource {
         self.outage_deadline.unwrap_or_else(|| Instant::now() + timeout + ASSEMBLY_TIMEOUT)
     }
 
-    /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
+    /// Returns no proofs if the log is unavailable, and sets `failure`: evidence is exported also during an outage.
     pub(crate) async fn request_proofs(&self, request: ProofRequest) -> LogProofs {
         let result =
             tokio::time::timeout_at(self.get_deadline(request.timeout), self.transparency.prove(&request)).await;
         let result =
             result.map_err(|error| error.to_string()).and_then(|result| result.map_err(|error| error.to_string()));
-        result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default()
+        result.unwrap_or_else(|cause| {
+            tracing::warn!(cause, "exporting without log proofs");
+            self.failure.get_or_init(|| cause);
+            LogProofs::default()
+        })
     }
 }
 
