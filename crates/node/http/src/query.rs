@@ -227,7 +227,8 @@ pub(crate) async fn gather_export(
         queries.run_export(selection, prefetch.is_some().then_some((&issuer, sender)), &state.node.transparency);
     let audit = async {
         state.record_audit(principal, "export", Some(&request.selection.site), &request).await?;
-        if let Some((prefetch, list)) = prefetch.zip(receiver.recv().await) {
+        // The list begins the response, at which the client would cancel a hedge.
+        if let Some((prefetch, list)) = prefetch.zip(receiver.recv().await).filter(|_| !queries.has_requested_hedge()) {
             // The client may have left.
             let _ = prefetch.send(list);
         }

@@ -23,13 +23,14 @@ use crate::reading::targets::CheckTargets;
 use crate::replica::section_service::EncodeSection;
 use crate::replica::service::Service;
 use crate::replica::stream_service::PlanStream;
+use crate::rpc::busy_replicas::register_queue_probe;
 use crate::rpc::cluster::Cluster;
 use crate::rpc::service_error::ServiceError;
 use crate::rpc::shard_request::{CATCH_UP_TIMEOUT, QuorumRead, ShardRequest, ShardResponse};
 use crate::scan::{FindIrregularities, ListScanRanges, register_scan_handler};
 use crate::{QueryEngine, QueryOptions};
 
-/// The flow of the reads that only running queries make. Those have had their user's turn at their coordinator.
+/// The flow of the small reads that only running queries make. Those have had their user's turn at their coordinator.
 const UNKNOWN_USER: u64 = 0;
 
 impl QueryEngine {
@@ -45,7 +46,9 @@ impl QueryEngine {
     ) -> Self {
         let service =
             register_handlers(platform.clone(), &mesh, control.clone(), store, replica.clone(), deferred_work);
-        let engine = Self::new(Cluster { platform, mesh, control, slow_nodes: Default::default() }, replica, options);
+        register_queue_probe(&mesh, platform.clone());
+        let (slow_nodes, query_cores) = Default::default();
+        let engine = Self::new(Cluster { platform, mesh, control, slow_nodes, query_cores }, replica, options);
         register_scan_handler(&engine, service);
         engine
     }
@@ -101,13 +104,13 @@ fn register_handlers(
     });
     handlers.register_transfer(
         mesh,
-        |_| UNKNOWN_USER,
-        |service, read: PlanStream| async move { service.plan_stream(read).await },
+        |read: &PlanStream| read.user,
+        |service, read| async move { service.plan_stream(read).await },
     );
     handlers.register_transfer(
         mesh,
-        |_| UNKNOWN_USER,
-        |service, read: ReadRecords| async move { service.read_page(read).await },
+        |read: &ReadRecords| read.user,
+        |service, read| async move { service.read_page(read).await },
     );
     handlers.register_transfer(
         mesh,
@@ -186,9 +189,12 @@ impl Handlers {
                 }
                 let is_up_to_date = was_up_to_date && handlers.replica.is_up_to_date(shard);
                 let intact_duration = handlers.replica.get_intact_duration(shard);
-                let is_slow = handlers.service.platform.scheduler.is_slow();
+                let Platform { scheduler, executor, .. } = &handlers.service.platform;
+                let (is_slow, query_core_count) = (scheduler.is_slow(), executor.estimate_query_cores());
                 match result {
-                    Ok(reply) => ShardResponse::Answered { is_up_to_date, intact_duration, is_slow, reply },
+                    Ok(reply) => {
+                        ShardResponse::Answered { is_up_to_date, intact_duration, is_slow, query_core_count, reply }
+                    }
                     Err(ServiceError::TooLarge { entry_count }) => ShardResponse::TooLarge { entry_count },
                     Err(error) => ShardResponse::Failed(error.to_string()),
                 }

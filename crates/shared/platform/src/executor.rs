@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use crate::EventLoopKind;
 use crate::active_loops::LoopScaler;
 use crate::thread::{ThreadKind, get_cpu_time, read_core_wait_time};
-use crate::thread_pool::{Job, ThreadPool};
+use crate::thread_pool::{DEFAULT_FLOW, Job, ThreadPool};
 
 static POOLS: [OnceLock<ThreadPool>; WorkClass::COUNT] = [const { OnceLock::new() }; WorkClass::COUNT];
 static ACTIVE_LOOP_COUNT: AtomicUsize = AtomicUsize::new(1);
@@ -53,6 +53,16 @@ impl WorkClass {
 pub trait Executor: Send + Sync {
     /// Arranges for `job` to run once. The caller bounds the number of outstanding jobs.
     fn submit(&self, class: WorkClass, job: Job);
+
+    /// Like [`Self::submit`], for a job of the user with the id `flow`. Users share a pool equally.
+    fn submit_in_flow(&self, class: WorkClass, _flow: u64, job: Job) {
+        self.submit(class, job);
+    }
+
+    /// Returns the cores' worth of CPU time that the jobs of [`WorkClass::Query`] can get at present.
+    fn estimate_query_cores(&self) -> f32 {
+        self.get_parallelism() as f32
+    }
 
     /// Returns the number of CPU-bound jobs of one class that can run at the same time.
     fn get_parallelism(&self) -> usize;
@@ -168,13 +178,26 @@ impl ThreadPoolExecutor {
             WorkClass::Backlog => ("cbb-backlog", 10, default_thread_count),
             WorkClass::Background => ("cbb-background", 10, default_thread_count),
         };
-        ThreadPool::new(ThreadKind { name, nice_increment }, max_thread_count)
+        let pool = ThreadPool::new(ThreadKind { name, nice_increment }, max_thread_count);
+        if class == WorkClass::Query { pool.with_measurement() } else { pool }
+    }
+
+    fn get_pool(&self, class: WorkClass) -> &'static ThreadPool {
+        POOLS[class as usize].get_or_init(|| self.create_pool(class))
     }
 }
 
 impl Executor for ThreadPoolExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
-        POOLS[class as usize].get_or_init(|| self.create_pool(class)).submit(job);
+        self.submit_in_flow(class, DEFAULT_FLOW, job);
+    }
+
+    fn submit_in_flow(&self, class: WorkClass, flow: u64, job: Job) {
+        self.get_pool(class).submit(flow, job);
+    }
+
+    fn estimate_query_cores(&self) -> f32 {
+        self.get_pool(WorkClass::Query).estimate_core_count() as f32
     }
 
     fn adapt_limits(&self, is_congested: bool) -> Option<usize> {

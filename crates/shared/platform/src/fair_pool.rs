@@ -14,6 +14,9 @@ use crate::WorkClass;
 /// A class, and a site, peer or user within it.
 pub type Flow = (WorkClass, u64);
 
+/// A waiter that has waited for this long shows a standing queue.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
 struct Waiter {
     cost: usize,
     queued_at: Instant,
@@ -39,6 +42,8 @@ struct State {
     /// The largest `held` since the last [`FairPool::adapt_limit`].
     peak_held: usize,
     grant_count: u64,
+    /// By class: when a waiter last got a permit after [`LONG_WAIT`].
+    late_grant_times: [Option<Instant>; WorkClass::COUNT],
     /// The flows that hold or wait.
     flows: BTreeMap<Flow, FlowState>,
 }
@@ -163,6 +168,11 @@ impl FairPool {
         self.0.lock().flows.values().any(|flow| !flow.waiters.is_empty())
     }
 
+    /// Whether a long queue of `class` has advanced within `period`. The queue behind permits that are never released does not.
+    pub fn has_advancing_queue(&self, class: WorkClass, period: Duration) -> bool {
+        self.0.lock().late_grant_times[class as usize].is_some_and(|time| time.elapsed() < period)
+    }
+
     /// Whether more than half of the limit, or of the limit of `flow`, is held.
     pub fn is_busy(&self, flow: Flow) -> bool {
         let state = self.0.lock();
@@ -178,7 +188,10 @@ impl FairPool {
             });
             let Some(id) = state.choose_flow() else { break };
             let flow = state.flows.entry(id).or_default();
-            let Waiter { cost, sender, .. } = flow.waiters.pop_front().expect("the flow has a waiter");
+            let Waiter { cost, sender, queued_at } = flow.waiters.pop_front().expect("the flow has a waiter");
+            if queued_at.elapsed() >= LONG_WAIT {
+                state.late_grant_times[id.0 as usize] = Some(Instant::now());
+            }
             (state.held, state.grant_count) = (state.held + cost, state.grant_count + 1);
             (flow.held, flow.last_grant) = (flow.held + cost, state.grant_count);
             state.peak_held = state.peak_held.max(state.held);

@@ -63,6 +63,8 @@ pub struct Platform {
     pub executor: Arc<dyn Executor>,
     pub scheduler: Arc<Scheduler>,
     pub jobs: Arc<JobMonitor>,
+    /// The id of the user in whose turn the blocking jobs run.
+    flow: u64,
     /// `None` selects the thread's generator, which the operating system seeds.
     seeded_random: Option<Arc<Mutex<StdRng>>>,
 }
@@ -77,6 +79,7 @@ impl Platform {
             executor: Arc::new(ThreadPoolExecutor),
             scheduler: Arc::default(),
             jobs: Arc::default(),
+            flow: thread_pool::DEFAULT_FLOW,
             seeded_random: None,
         }
     }
@@ -84,6 +87,11 @@ impl Platform {
     /// Makes all random values a function of `seed`. They are then not secret.
     pub fn with_seed(self, seed: u64) -> Self {
         Self { seeded_random: Some(Arc::new(Mutex::new(StdRng::seed_from_u64(seed)))), ..self }
+    }
+
+    /// Returns this platform for the work of the user with the id `flow`. Users share each thread pool equally.
+    pub fn with_flow(&self, flow: u64) -> Self {
+        Self { flow, ..self.clone() }
     }
 
     /// Returns this platform with an [`OverlayFileSystem`], so that it changes no file.
@@ -118,7 +126,7 @@ impl Platform {
                 drop(sender.send(job()));
             }
         };
-        self.executor.submit(class, Box::new(run_job));
+        self.executor.submit_in_flow(class, self.flow, Box::new(run_job));
         async move { receiver.await.expect("a blocking job panicked") }
     }
 }

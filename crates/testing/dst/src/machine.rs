@@ -1,7 +1,7 @@
 //! A simulated machine: its clock, disk and threads.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use cbb_platform::{Clock, Executor, Job, MemoryFileSystem, Platform, TokioClock, WorkClass};
@@ -35,6 +35,8 @@ pub struct MachineExecutor {
     random: Mutex<StdRng>,
     pub max_disk_delay_ms: AtomicU64,
     pub max_job_delay_ms: AtomicU64,
+    /// Whether the jobs of queries yield to live segments, so that each takes up to [`THROTTLED_JOB_DELAY_MS`].
+    pub are_queries_throttled: AtomicBool,
     pub is_paused: watch::Sender<bool>,
 }
 
@@ -42,17 +44,24 @@ pub struct MachineExecutor {
 pub const NORMAL_DISK_DELAY_MS: u64 = 4;
 /// The longest delay of any other job on a healthy processor.
 pub const NORMAL_JOB_DELAY_MS: u64 = 1;
+const THROTTLED_JOB_DELAY_MS: u64 = 600;
 
 impl Executor for MachineExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
         let maximum = if class == WorkClass::Disk { &self.max_disk_delay_ms } else { &self.max_job_delay_ms };
-        let delay = Duration::from_millis(self.random.lock().random_range(0..=maximum.load(Ordering::Relaxed)));
+        let is_throttled = class == WorkClass::Query && self.are_queries_throttled.load(Ordering::Relaxed);
+        let max_delay_ms = if is_throttled { THROTTLED_JOB_DELAY_MS } else { maximum.load(Ordering::Relaxed) };
+        let delay = Duration::from_millis(self.random.lock().random_range(0..=max_delay_ms));
         let mut is_paused = self.is_paused.subscribe();
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
             drop(is_paused.wait_for(|is_paused| !is_paused).await);
             job();
         });
+    }
+
+    fn estimate_query_cores(&self) -> f32 {
+        if self.are_queries_throttled.load(Ordering::Relaxed) { 0.1 } else { self.get_parallelism() as f32 }
     }
 
     fn get_parallelism(&self) -> usize {
@@ -76,6 +85,7 @@ impl Machine {
             random: Mutex::new(StdRng::from_rng(random)),
             max_disk_delay_ms: NORMAL_DISK_DELAY_MS.into(),
             max_job_delay_ms: NORMAL_JOB_DELAY_MS.into(),
+            are_queries_throttled: false.into(),
             is_paused: watch::Sender::new(false),
         };
         Self {

@@ -7,7 +7,7 @@ mod arbiter;
 mod site_slots;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cbb_platform::{Permit, WorkClass, report_stall};
 
@@ -26,6 +26,8 @@ const PART_LIMIT_FACTOR: usize = 6;
 pub(crate) struct Admission {
     /// Each result has a clone, which keeps the open slot after the running slots are released.
     pub(crate) lease: BodyLease,
+    /// Whether the query has stalled its heartbeats, because this node is starved.
+    pub(crate) has_requested_hedge: AtomicBool,
     _node_slot: Permit,
     _site_slot: Option<SiteSlot>,
 }
@@ -63,7 +65,7 @@ impl ScopedEngine {
             let _node_slot = node_slot.ok_or_else(|| {
                 format!("this node runs {} other queries, which is all that its load allows", node_slots.get_held())
             })?;
-            Ok(Arc::new(Admission { lease, _node_slot, _site_slot }))
+            Ok(Arc::new(Admission { lease, has_requested_hedge: false.into(), _node_slot, _site_slot }))
         };
         admission.await.map_err(|cause: String| {
             engine.stats.refused_count.fetch_add(1, Ordering::Relaxed);

@@ -1,6 +1,7 @@
 //! The query engine of one node: its shared state, and the attempts of each query.
 
 mod admission;
+mod starvation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -233,7 +234,11 @@ impl ScopedEngine {
             None => self.acquire_slots(None, self.2).await?,
         };
         let initial_bytes = count_used_bytes();
-        let result = self.retry_if_interrupted(attempt, admission.lease.clone()).await;
+        let result = tokio::select! {
+            biased;
+            result = self.retry_if_interrupted(attempt, admission.lease.clone()) => result,
+            never = self.stall_when_starved(&admission) => match never {},
+        };
         let result = result.map_err(|error| self.0.account_for_other_queries(error, initial_bytes));
         let stats = &self.0.stats;
         match &result {
@@ -320,7 +325,7 @@ impl ScopedEngine {
 
     pub(crate) fn create_session(&self, is_state_confirmed: bool, is_last_attempt: bool) -> QuerySession {
         let Engine { cluster, replica, options, stats, .. } = &*self.0;
-        let (platform, sites) = (cluster.platform.clone(), self.1.clone());
+        let (platform, sites) = (cluster.platform.with_flow(self.2), self.1.clone());
         let state = if is_state_confirmed { cluster.control.get_state() } else { replica.get_provisional_state() };
         let state = match self.3 {
             PayloadAccess::Served | PayloadAccess::InChains => state.include_deferred_expiries(),

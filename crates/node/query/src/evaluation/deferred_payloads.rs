@@ -152,7 +152,7 @@ impl QuerySession {
                             part.iter().map(|&(sequence, _)| SequenceRange::new(sequence, sequence)).collect();
                         reads.push((
                             self.fetcher.replica_client.rank_replicas(&stream, replica_nodes),
-                            ReadRecords { stream, sequences },
+                            ReadRecords { stream, sequences, user: self.shards.user },
                         ));
                     }
                 }

@@ -355,8 +355,8 @@ impl<'a> Loader<'a> {
         Ok(self.run_decoding(evaluate).await?)
     }
 
-    /// Runs `job` on the query pool. That is a FIFO queue, in which the short jobs of other queries would otherwise wait
-    /// for all the decoding of this one.
+    /// Runs `job` on the query pool. That has one FIFO queue for each user, in which the short jobs of the user's other
+    /// queries would otherwise wait for all the decoding of this one.
     async fn run_decoding<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let _permit = self.decoding_slots.acquire().await;
         self.session.platform.run_blocking(WorkClass::Query, job).await

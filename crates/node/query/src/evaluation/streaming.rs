@@ -145,6 +145,8 @@ impl Loader<'_> {
                 }
             }
             session.timer.end_phase("margins");
+            let streamed_count: u64 = streams.iter().map(|(_, entries)| entries.get_sequences().get_count()).sum();
+            tracing::debug!(entry_count, streamed_count, has_parts = waiting.is_empty(), "the replicas have planned");
             if waiting.is_empty() {
                 report_streams(&streams);
             }
@@ -206,6 +208,7 @@ impl Loader<'_> {
                 .collect(),
             saved: saved.copied().collect(),
             expiry_set: self.session.state.expiry_set.select_chains([stream.chain]),
+            user: self.session.shards.user,
         })
     }
 }

@@ -222,16 +222,7 @@ async fn read_seals(session: &QuerySession, requests: Vec<(Arc<Robot>, u64)>) ->
         let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
         let mut nodes = Vec::from_iter(shard.list_nodes());
         session.shards.cluster.sort_by_preference(&mut nodes);
-        let call = |node| async move {
-            session
-                .shards
-                .cluster
-                .mesh
-                .call(node, request, session.shards.cluster.get_call_timeout(node))
-                .await
-                .ok()?
-                .ok()
-        };
+        let call = |node| async move { session.shards.cluster.call_replica(node, request).await.ok()?.0.ok() };
         let has_all =
             |replies: &[(_, Vec<Option<Seal>>)]| replies.iter().any(|(_, seals)| seals.iter().all(Option::is_some));
         let replies = session

@@ -165,6 +165,8 @@ impl Rpc for ContainsEntries {
 pub(crate) struct ReadRecords {
     pub(crate) stream: StreamKey,
     pub(crate) sequences: SequenceSet,
+    /// The id of the user under which the replica schedules this read.
+    pub(crate) user: u64,
 }
 
 impl Rpc for ReadRecords {

@@ -42,8 +42,8 @@ impl CountCopies {
 
     /// Returns the greatest counts of `replica_nodes`, unless one of them fails. The others may have deleted the hashes.
     pub(crate) async fn count_in_replicas(&self, cluster: &Cluster, replica_nodes: &[NodeId]) -> Option<Vec<usize>> {
-        let calls = replica_nodes.iter().map(|&node| cluster.mesh.call(node, self, cluster.get_call_timeout(node)));
-        let replies = join_all(Vec::from_iter(calls)).await.into_iter().map(|reply| reply.ok()?.ok());
+        let calls = replica_nodes.iter().map(|&node| cluster.call_replica(node, self));
+        let replies = join_all(Vec::from_iter(calls)).await.into_iter().map(|reply| reply.ok()?.0.ok());
         let take_greatest =
             |left: Vec<usize>, right| left.into_iter().zip(right).map(|(left, right)| left.max(right)).collect();
         replies.collect::<Option<Vec<_>>>()?.into_iter().reduce(take_greatest)

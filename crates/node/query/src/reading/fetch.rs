@@ -343,7 +343,7 @@ impl Fetcher {
         stream: StreamKey,
         mut sequences: SequenceSet,
     ) -> Vec<SequenceSet> {
-        let request = ListExtents(ReadRecords { stream, sequences: sequences.clone() });
+        let request = ListExtents(ReadRecords { stream, sequences: sequences.clone(), user: self.shards.user });
         let extents = self.replica_client.call(replica_nodes, &request, |extents, _| async { Ok(extents) }).await;
         let mut parts = Vec::new();
         for extent in extents.unwrap_or_default() {
@@ -373,7 +373,7 @@ impl Fetcher {
 
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.
     async fn read_page(&self, replica_nodes: &mut [NodeId], stream: StreamKey, sequences: SequenceSet) -> Option<Page> {
-        let request = &ReadRecords { stream, sequences };
+        let request = &ReadRecords { stream, sequences, user: self.shards.user };
         self.replica_client
             .call(replica_nodes, request, |next_sequence, bytes| self.parse_page(request, next_sequence, bytes))
             .await

@@ -265,7 +265,8 @@ impl Planner {
     /// Returns whether a replica shows that a node wrote `stream`.
     async fn is_recorder_stream(&self, stream: StreamKey, views: &StreamViews) -> bool {
         let Some(last) = views.get_end_sequence().checked_sub(1) else { return false };
-        let request = ReadRecords { stream, sequences: SequenceSet::from_iter([SequenceRange::new(last, last)]) };
+        let sequences = SequenceSet::from_iter([SequenceRange::new(last, last)]);
+        let request = ReadRecords { stream, sequences, user: self.shards.user };
         let Some(ReplicaRange { mut replica_nodes, .. }) = views.split(&request.sequences, &[]).pop() else {
             return false;
         };

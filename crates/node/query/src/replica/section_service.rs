@@ -30,7 +30,7 @@ impl Rpc for EncodeSection {
 
 impl Service {
     pub(crate) async fn encode_section(&self, request: EncodeSection) -> Result<((), Bytes), ServiceError> {
-        let EncodeSection { id, section, signer, expiry_set, .. } = request;
+        let EncodeSection { id, section, signer, user, expiry_set } = request;
         let selection = [section.get_sequences()].into_iter().collect();
         let records = self.store.read_selected_records(&section.stream, selection, usize::MAX).await?.records;
         let state = self.control.get_state();
@@ -40,6 +40,6 @@ impl Service {
             let records = expiry_set.filter_records(records, state.fleet.get_digest_secret())?;
             Ok(((), section.encode(id, &records, &key)?))
         };
-        self.platform.run_blocking(WorkClass::Query, encode).await
+        self.platform.with_flow(user).run_blocking(WorkClass::Query, encode).await
     }
 }

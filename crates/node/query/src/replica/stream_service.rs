@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_evidence::{CitedEntry, StreamCriteria, StreamPlanner, StreamedEntries, StrippedSegment, Stripper};
 use cbb_format::{RecordMetadata, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
-use cbb_platform::WorkClass;
+use cbb_platform::{Platform, WorkClass};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_transparency::RangeRequest;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ pub(crate) struct PlanStream {
     pub(crate) saved: SequenceSet,
     /// What the coordinator knows to have expired of the chain.
     pub(crate) expiry_set: cbb_expiry::ExpirySet,
+    /// The id of the user under which the replica schedules this read.
+    pub(crate) user: u64,
 }
 
 /// The answer to [`PlanStream`]. Its attachment has the records that are neither streamed nor stripped.
@@ -68,6 +70,7 @@ fn list_margins(sequences: SequenceSet, entries: Option<&StreamedEntries>) -> Se
 impl Service {
     pub(crate) async fn plan_stream(&self, request: PlanStream) -> Result<(StreamReply, Bytes), ServiceError> {
         let (stream, confirmed) = (request.stream, self.verdicts.list_confirmed_entries(&request.stream));
+        let platform = self.platform.with_flow(request.user);
         let metadata = self.store.read_selected_metadata(&stream, request.sequences.clone());
         let (metadata, leaf_ends) = futures::join!(metadata, self.list_leaf_ends(&request));
         let sequences = SequenceSet::from_iter(request.sequences.get_ranges().iter().chain(&leaf_ends).copied());
@@ -116,16 +119,16 @@ impl Service {
                 records.retain(|record| margins.overlaps(record.get_summary().range.sequences));
                 finish(entries, records, stripper, confirmed)
             };
-            return self.platform.run_blocking(WorkClass::Query, plan).await;
+            return platform.run_blocking(WorkClass::Query, plan).await;
         }
-        let (planner, stripper, confirmed) = self.platform.run_blocking(WorkClass::Query, start).await;
+        let (planner, stripper, confirmed) = platform.run_blocking(WorkClass::Query, start).await;
         let entries = match planner {
-            Some(planner) => self.choose_streamed_entries(&stream, planner).await?,
+            Some(planner) => self.choose_streamed_entries(&platform, &stream, planner).await?,
             None => None,
         };
         let margins = list_margins(sequences, entries.as_ref());
         let records = self.store.read_selected_records(&stream, margins, MARGIN_BYTES).await?.records;
-        self.platform.run_blocking(WorkClass::Query, move || finish(entries, records, stripper, confirmed)).await
+        platform.run_blocking(WorkClass::Query, move || finish(entries, records, stripper, confirmed)).await
     }
 
     /// Returns the saved entries from the end of each range of `request` to the end of its leaf.
@@ -147,6 +150,7 @@ impl Service {
     /// Reads the headers that `planner` needs, and returns its result.
     async fn choose_streamed_entries(
         &self,
+        platform: &Platform,
         stream: &StreamKey,
         mut planner: StreamPlanner,
     ) -> Result<Option<StreamedEntries>, ServiceError> {
@@ -155,11 +159,11 @@ impl Service {
             let page = self.store.read_selected_records(stream, needed.clone(), HEADER_PAGE_BYTES).await?;
             let Some(next_sequence) = page.next_sequence else {
                 let finish = move || planner.add_records(&page.records).map(|()| planner.finish());
-                return Ok(self.platform.run_blocking(WorkClass::Query, finish).await?);
+                return Ok(platform.run_blocking(WorkClass::Query, finish).await?);
             };
             needed.remove(SequenceRange::new(0, next_sequence - 1));
             let add = move || planner.add_records(&page.records).map(|()| planner);
-            planner = self.platform.run_blocking(WorkClass::Query, add).await?;
+            planner = platform.run_blocking(WorkClass::Query, add).await?;
         }
     }
 }

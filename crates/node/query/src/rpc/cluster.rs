@@ -7,14 +7,15 @@ use cbb_format::NodeId;
 use cbb_platform::Platform;
 use cbb_protocol::{LateNodes, Mesh};
 
+use crate::rpc::query_cores::QueryCores;
 use crate::rpc::shard_request::ShardResponse;
 
 /// How long a query waits for the Raft leader before it uses the cached state and says so, if no
 /// majority of the voters is live.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The timeout of a call to a live node. It allows for reads from the archive.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a call to a live node that has no queue of reads. It allows for reads from the archive.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout of a call to a node that the failure detector reports as down.
 const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -25,6 +26,7 @@ pub(crate) struct Cluster {
     pub(crate) control: Control,
     /// The nodes that have recently reported their own disk or CPU as slow.
     pub(crate) slow_nodes: LateNodes,
+    pub(crate) query_cores: QueryCores,
 }
 
 impl Cluster {
@@ -77,16 +79,29 @@ impl Cluster {
         }
     }
 
-    /// Records `node` as slow if its `response` says so.
+    /// Records what the `response` of `node` says about its speed.
     pub(crate) fn record_slowness<T>(&self, node: NodeId, response: &ShardResponse<T>) {
-        if let ShardResponse::Answered { is_slow: true, .. } = response {
+        let ShardResponse::Answered { is_slow, query_core_count, .. } = response else { return };
+        if *is_slow {
             self.slow_nodes.insert(node);
+        }
+        if node != self.mesh.get_node_id() {
+            self.query_cores.record_report(node, *query_core_count);
         }
     }
 
-    /// Returns a key that sorts the healthy nodes first, then the slow ones, the late ones, and those that are down.
-    pub(crate) fn rank_responsiveness(&self, node: NodeId) -> (bool, bool, bool) {
-        (!self.control.is_node_live(node), self.mesh.get_late_nodes().contains(node), self.slow_nodes.contains(node))
+    /// Returns whether the queries of `node` get much less CPU time than those of most others.
+    pub(crate) fn is_starved(&self, node: NodeId) -> bool {
+        match node == self.mesh.get_node_id() {
+            true => self.query_cores.is_starved(self.platform.executor.estimate_query_cores()),
+            false => self.query_cores.is_peer_starved(node),
+        }
+    }
+
+    /// Returns a key that sorts the healthy nodes first, then the slow, the starved and the late ones, and those that are down.
+    pub(crate) fn rank_responsiveness(&self, node: NodeId) -> [bool; 4] {
+        let is_late = self.mesh.get_late_nodes().contains(node);
+        [!self.control.is_node_live(node), is_late, self.is_starved(node), self.slow_nodes.contains(node)]
     }
 
     /// Sorts `nodes` by their responsiveness, and this node before its equals.

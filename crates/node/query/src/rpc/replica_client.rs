@@ -61,9 +61,7 @@ impl ReplicaClient {
                     () = self.wait_until_silent(preferred) => {}
                 }
             }
-            let reply =
-                self.cluster.mesh.call_with_attachment(node, request, Vec::new(), self.cluster.get_call_timeout(node));
-            let result = match reply.await {
+            let result = match self.cluster.call_replica(node, request).await {
                 Ok((Ok(response), attachment)) => parse(response, attachment).await,
                 Ok((Err(cause), _)) => Err(cause),
                 Err(error) => Err(error.to_string()),

@@ -76,9 +76,7 @@ impl ShardClient {
     where
         R: Rpc<Response = Result<T, String>> + Sync,
     {
-        let call = |node| async move {
-            self.cluster.mesh.call(node, request, self.cluster.get_call_timeout(node)).await.ok()?.ok()
-        };
+        let call = |node| async move { self.cluster.call_replica(node, request).await.ok()?.0.ok() };
         Some(
             self.cluster
                 .mesh
@@ -110,9 +108,9 @@ impl ShardClient {
         nodes.extend(shard.list_nodes().into_iter().filter(|node| !shard.replicas.contains(node)));
         self.cluster.sort_by_preference(&mut nodes);
         let call = |node: NodeId| async move {
-            let cause = match self.cluster.mesh.call(node, request, self.cluster.get_call_timeout(node)).await {
-                Ok(ShardResponse::Failed(cause)) => cause,
-                Ok(response) => {
+            let cause = match self.cluster.call_replica(node, request).await {
+                Ok((ShardResponse::Failed(cause), _)) => cause,
+                Ok((response, _)) => {
                     self.cluster.record_slowness(node, &response);
                     return Some(response);
                 }

@@ -33,7 +33,8 @@ pub(crate) enum ShardResponse<T> {
     /// If `is_up_to_date` is false, the replica vouches only for the last `intact_duration`. An entry that was saved
     /// earlier and that `reply` omits is unknown, not absent.
     /// `is_slow` asks the coordinator to prefer other replicas for its further reads.
-    Answered { is_up_to_date: bool, intact_duration: Duration, is_slow: bool, reply: T },
+    /// `query_core_count` is the replica's [`cbb_platform::Executor::estimate_query_cores`].
+    Answered { is_up_to_date: bool, intact_duration: Duration, is_slow: bool, query_core_count: f32, reply: T },
     /// The shard map changed in `state_version` or earlier.
     NewerEpoch { state_version: u64 },
     /// The read needs more entries than [`LookupScope::max_entry_count`].

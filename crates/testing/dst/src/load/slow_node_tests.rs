@@ -46,6 +46,8 @@ const LONG_BURST: std::ops::RangeInclusive<i64> = *BURST.start()..=*BURST.start(
 enum Slowness {
     Disk,
     Processor,
+    /// Only the jobs of queries are slow, so the heartbeats are on time.
+    QueryThreads,
     PacketLoss,
     Pause,
 }
@@ -56,6 +58,7 @@ fn set_slowness(machine: &Machine, slowness: Option<Slowness>) {
     let job_delay_ms = if slowness == Some(Slowness::Processor) { 200 } else { NORMAL_JOB_DELAY_MS };
     executor.max_disk_delay_ms.store(disk_delay_ms, Ordering::Relaxed);
     executor.max_job_delay_ms.store(job_delay_ms, Ordering::Relaxed);
+    executor.are_queries_throttled.store(slowness == Some(Slowness::QueryThreads), Ordering::Relaxed);
     executor.is_paused.send_replace(slowness == Some(Slowness::Pause));
     fabric.set_silent(*host, slowness == Some(Slowness::Pause));
     let packet_delay = match slowness {
@@ -156,6 +159,44 @@ fn requests_do_not_wait_for_a_slow_disk() {
 #[test]
 fn requests_do_not_wait_for_a_slow_processor() {
     check_latencies(Slowness::Processor, 99, Duration::from_secs(1));
+}
+
+#[test]
+fn requests_do_not_wait_for_a_node_that_throttles_its_queries() {
+    check_latencies(Slowness::QueryThreads, 99, Duration::from_secs(1));
+}
+
+#[test]
+fn export_is_repeated_only_if_another_node_is_faster() {
+    let outcome = run_schedule(SEED, Variant::default(), Setup::default(), async |simulation| {
+        start_load(simulation, LONG_BURST).await;
+        let Simulation { world, investigator, .. } = simulation;
+        let no_delay = PacketDelay { probability: 0.0, max_ms: 0 };
+        for (slow_count, has_sole_endpoint, expected_count) in [(1, false, 2), (1, true, 1), (6, false, 1)] {
+            for (host, server) in world.servers.iter().enumerate() {
+                set_slowness(&server.machine, (host < slow_count).then_some(Slowness::QueryThreads));
+                world.fabric.set_packet_delay(host, Some(no_delay));
+            }
+            tokio::time::sleep(PERIOD).await;
+            let ((sender, paths), network) = (std::sync::mpsc::channel(), investigator.network.clone());
+            let client = investigator.client.clone().with_transport(Arc::new(move |request| {
+                let network = network.clone();
+                sender.send(request.url().path().to_owned()).unwrap();
+                Box::pin(async move {
+                    crate::http::send_request(&*network, request).await.map_err(|error| error.to_string())
+                })
+            }));
+            let client =
+                if has_sole_endpoint { client.with_single_endpoint(0) } else { client.with_preferred_endpoint(0) };
+            cbb_retrieval::fetch_bundle(&client, &Question::new(Route::ExportInParts, LARGE_WINDOW).request)
+                .await
+                .unwrap();
+            let plan_count = paths.try_iter().filter(|path| path == EXPORT_PLAN_PATH).count();
+            assert_eq!(plan_count, expected_count, "slow_count={slow_count} has_sole_endpoint={has_sole_endpoint}");
+        }
+        world.servers.iter().for_each(|server| set_slowness(&server.machine, None));
+    });
+    assert_eq!(outcome.describe_failure(), None);
 }
 
 #[test]

@@ -166,6 +166,26 @@ fn replicas_delay_an_admitted_query_and_do_not_refuse_it() {
 }
 
 #[test]
+fn answer_waits_for_busy_replicas_and_names_only_stuck_ones_as_unavailable() {
+    run_on_cluster(async |simulation, nodes| {
+        let (client, request) = (simulation.investigator.client.with_single_endpoint(0), build_request(QUERY_PATH));
+        let fetch_answer = async || client.fetch_json::<serde_json::Value>(&request).await.unwrap();
+        // Forty earlier reads of the same user take a second each.
+        let flow = (WorkClass::Query, cbb_format::codec::compute_checksum(USER.as_bytes()).into());
+        let run_read = async |node: &Arc<Node>| {
+            let _permit = node.platform.scheduler.transfers.acquire(flow, 1 << 30).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        let reads = join_all(nodes.iter().cycle().take(40 * nodes.len()).map(run_read));
+        let (_, answer) = tokio::join!(biased; reads, fetch_answer());
+        assert_eq!(answer["fork_absence_confirmed"], true);
+
+        let _permits = saturate_replicas(&nodes).await;
+        assert_eq!(fetch_answer().await["fork_absence_confirmed"], false);
+    });
+}
+
+#[test]
 fn silent_node_loses_its_slots_and_blocks_no_query_even_as_the_arbiter() {
     run_on_cluster(async |simulation, nodes| {
         let _permits = saturate_replicas(&nodes).await;
