@@ -58,5 +58,12 @@ A seal's estimate can be wider than the bounds of a full read. So the replica al
 A verifier cannot repeat that check. A dishonest recorder can thus call a robot `elsewhere` that started within the seal's uncertainty before its enrolment, and that a full read calls `unlocated`.
 The bundle still proves that this robot had no event before its first zone, and ran for at most 5 s without one.
 
+`cbb bench` enrolled 600 robots, and exported zones with a window from 22 s before their start and with one after it. The builds ran alternately.
+
+| Bytes per event, early window against late | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 1,641; 282 | 1,657; 285 | 1,657; 280 |
+| After | 323; 286 | 321; 281 | 320; 281 |
+
 **This does not explain the large fleet's investigations of 38 s.** Their answers had 2.4 million events, so the robots were selected, and not merely read. Without `run.history_s`, a simulated robot
 reports no zone until all robots have enrolled and connected. If that takes over 5 s, a full read calls it `unlocated`, and no record may say otherwise.

@@ -228,7 +228,7 @@ async fn opens_every_committed_format_version() {
     let _lock = lock_addresses();
     let paths = std::fs::read_dir(FIXTURES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
     let directories: Vec<_> = paths.filter(|path| path.is_dir()).collect();
-    assert_eq!(directories.len(), 5);
+    assert_eq!(directories.len(), 6);
     for directory in directories {
         check_fixture(&directory).await;
     }
