@@ -43,6 +43,26 @@ The admission of queries then added a call to the site's arbiter. With a hedge a
 The test's largest window turned out to be too narrow for parts, and is now wider. With both changes, the p99 is 474 ms beside a slow disk, 603 beside a slow processor, 567 beside a pause and
 796 beside packet loss. The healthy p99 is about 280 ms.
 
+## A starved node
+
+**Problem.** At full size, the slowest exports spent 2 to 5 s decoding on the node that planned them. Its heartbeats went on, because they need only a moment of a thread that never yields.
+
+| Option | Outcome |
+|---|---|
+| Send each heartbeat through the query threads | Rejected by reasoning. A large export delays its own heartbeats, and when all nodes are busy every query runs twice |
+| Refuse a query while `must_queries_yield` holds | Rejected. At full size that held in under 1% of the ticks; the threads mostly waited for a core. A refusal also costs seconds if no node is better |
+| Compare the CPU time that this node's query threads can get with its peers' | Chosen |
+
+The pool estimates its cores as its limit of threads, divided by the jobs' duration per CPU time, with the waits for a core and the pauses. Each reply to a lookup has that figure.
+A node below half a core and below a third of the median is *starved*. It then withholds a query's heartbeats for 350 ms, once, and goes on working. It also sends no prefetch, which would end the client's hedge.
+A starved replica is asked last for margins and parts.
+
+**Wrong guesses.**
+
+- The first version stalled on old reports, so the first queries of a general overload ran twice. A stall now ends when the query's own lookups show that the peers are as slow.
+- We expected the median to prevent hedges in any general overload. But a node that plans is busier than its peers: with 48 nodes on six cores, 38 of 100 admitted exports asked for one. A site with a queue now has none.
+- With a threshold of one core, healthy nodes hedged at 0.8, where the repetition cannot win.
+
 ## Open
 
 - Packet loss misses the target of twice the healthy p99, and a slow processor is just above it. The likely cause is a request that the slow node plans: it waits for other nodes, so its

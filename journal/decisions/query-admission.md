@@ -71,3 +71,25 @@ bottleneck, or 5 ms is too strict where eight nodes share a core: a third of the
 **Costs.** One more round trip between nodes. A query that one node refuses for its own limit reaches another node 2 to 3 s later, and no longer at once.
 
 **Tests.** `run::admission_tests` of the simulation, and `asks_one_node_for_each_retry_time_of_an_overloaded_cluster`.
+
+## Users share the threads
+
+**Problem.** Admission gave a second user a slot at once, but each step of that user's export then waited behind the first user's jobs.
+
+| Change | Reason |
+|---|---|
+| Each thread pool has a queue for each user. The user with the fewest running jobs goes next | The one queue held up to a job per core of each large export |
+| A user without a running job gets a thread beyond the limit, up to twice that limit | A job cannot be interrupted, and a small export has about ten in a row. The thread is not given while the node pauses its queries for live segments |
+| Reads of records and margins name their user | All users' reads had one turn in the replica's queue |
+
+The arbiter's probe belongs to no user, and gets no further thread, so it still sees a full pool. A task-local variable for the user was rejected: a query's tasks and its response's body would lose it. The session's `Platform` carries the user.
+
+**Measurements.** One user kept six exports of 1.8 million events running on three cores. Another exported 5,000 events, alternately from that cluster and from an idle one on the same cores. The builds ran alternately, on a loaded machine.
+The changes were measured only together.
+
+| Mean seconds, busy against idle cluster; the worst | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 6.81 to 0.43; 12.6 | 2.66 to 0.32; 7.6 | 2.98 to 0.47; 9.4 |
+| After | 0.88 to 0.44; 2.3 | 0.54 to 0.38; 1.4 | 0.82 to 0.50; 1.9 |
+
+The ratio fell from between 6.3 and 15.7 to between 1.4 and 2.0. The cost to the large exports was not measured. One user's small export still waits behind that user's own large ones.

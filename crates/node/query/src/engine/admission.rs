@@ -26,6 +26,8 @@ const PART_LIMIT_FACTOR: usize = 6;
 pub(crate) struct Admission {
     /// Each result has a clone, which keeps the open slot after the running slots are released.
     pub(crate) lease: BodyLease,
+    /// Whether the site's queries have recently waited for a slot.
+    pub(crate) is_site_busy: bool,
     /// Whether the query has stalled its heartbeats, because this node is starved.
     pub(crate) has_requested_hedge: AtomicBool,
     _node_slot: Permit,
@@ -65,7 +67,7 @@ impl ScopedEngine {
             let _node_slot = node_slot.ok_or_else(|| {
                 format!("this node runs {} other queries, which is all that its load allows", node_slots.get_held())
             })?;
-            Ok(Arc::new(Admission { lease, has_requested_hedge: false.into(), _node_slot, _site_slot }))
+            Ok(Arc::new(Admission { lease, is_site_busy, has_requested_hedge: false.into(), _node_slot, _site_slot }))
         };
         admission.await.map_err(|cause: String| {
             engine.stats.refused_count.fetch_add(1, Ordering::Relaxed);

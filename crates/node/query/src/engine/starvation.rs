@@ -26,7 +26,8 @@ impl ScopedEngine {
                 sleep(CHECK_INTERVAL).await;
             }
         };
-        while !admission.has_requested_hedge.load(Ordering::Relaxed) {
+        // In a site with a queue, a repetition would take the slot of another query.
+        while !admission.is_site_busy && !admission.has_requested_hedge.load(Ordering::Relaxed) {
             wait_for_starvation(true).await;
             admission.has_requested_hedge.store(true, Ordering::Relaxed);
             // The query's own lookups can show that the other nodes have become as slow.

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 
 /// A node is starved if its queries get less than this part of the median node's cores, and less than [`SUFFICIENT_CORES`].
 const STARVED_SHARE: f32 = 1.0 / 3.0;
-/// A small node among large ones is not starved.
-const SUFFICIENT_CORES: f32 = 1.0;
+/// With this many, a typical export ends before its repetition on another node would.
+const SUFFICIENT_CORES: f32 = 0.5;
 /// A report counts until another is this much newer. A node that has been idle thus still knows its peers.
 const REPORT_PERIOD: Duration = Duration::from_secs(2);
 
@@ -59,7 +59,7 @@ mod tests {
         let list_starved = async |reports: &[f32]| {
             tokio::time::sleep(REPORT_PERIOD).await;
             (1..).zip(reports).for_each(|(node, &core_count)| cores.record_report(NodeId(node), core_count));
-            [0.05, 0.3, 0.9, 2.0].map(|core_count| cores.is_starved(core_count))
+            [0.05, 0.2, 0.4, 0.6].map(|core_count| cores.is_starved(core_count))
         };
         assert_eq!(list_starved(&[]).await, [false; 4]);
         assert_eq!(list_starved(&[16.0, 0.1, 16.0, 16.0, 16.0]).await, [true, true, true, false]);
