@@ -300,3 +300,7 @@ rate, and no specification of a link. The CPU's floor is 430 core-seconds, or 2 
 - The node's threads waited for a core for longer than they ran, while 1.5 cores were idle. These machines' kernel is started with `sched_vcpu_pack=15 preempt=none`, which we take for the cause; we did not change it.
   An export's threads waited two to five times as long as they ran, so each of its steps costs about three times its idle time.
 - Replica groups have removed the uneven placement: the fullest server is within 1.3 times the mean in all three runs.
+
+### Between
+
+**The question.** On one machine, the changes for slow nodes end both collapses. Do they at full size, where the delays are the hosts', and what do they cost the live p99?
