@@ -35,7 +35,7 @@ Without the fix it gives `backlog_pending`, which confirms the inferred cause.
 ## The quiet robot beside a flood of urgent events
 
 `quiet_robots_do_not_wait_behind_a_flood_of_urgent_events` required 2 s in seed 0. After changes that did not touch the queues, that seed gave 2,277 ms. Seeds 0 to 15 then showed that the product
-misses the limit in three: 2,277, 4,094 and 2,011 ms. The cause is not traced, and earlier commits were not measured on those seeds.
+missed the limit in three: 2,277, 4,094 and 2,011 ms.
 
-The test keeps its limit and its workload, and runs seven seeds. The robot with urgent events must meet the limit in each, and the other in most. That is weaker for one schedule, and nobody else has checked it.
-Restore the limit for every seed when K23 is fixed.
+For a while, the test required the limit of that robot only in most of seven seeds. The cause is [fixed](../bugs/replication/heartbeats-spent-a-quiet-robots-credit.md), and both quiet robots
+must now meet the original limit in each of seeds 0 to 7.

@@ -131,6 +131,20 @@ Rounds 3 to 7 had the floor at a 32nd unless they say otherwise. With all change
 **The collapse is not fixed.** About half of those runs had a slice below 1,000 events/s, and robots still closed 800 to 2,300 connections. Why they did was not traced.
 A robot cannot tell a dead connection from one that a node does not read. Asking the kernel whether the peer has acknowledged its bytes would tell, and was not built.
 
+## Quiet accounts
+
+A quiet robot's heartbeats [spent its credit](../bugs/replication/heartbeats-spent-a-quiet-robots-credit.md). The guess before the trace was that a stalled node withdrew the credit, so that
+the robot's segments became backlog. The traces of the three failing seeds had no stall.
+
+| Option | Result |
+|---|---|
+| A virtual time that advances within a round | Not built. A robot at 1.5 times its share would still wait about a second for each of two segments |
+| A lower overhead while the node has spare CPU | Not built. It would pass the test, whose bottleneck is the disk, and help no node that lacks CPU |
+| Every small segment passes, from a common allowance | Not built. Robots that seal ten small segments a second would use up the allowance |
+| An account below two segments and 2 KiB a second passes, from an allowance of an eighth of the admitted bytes (chosen) | The worst of 32 seeds is 781 ms. In the model of the queue, a quiet robot beside 4,000 busy ones waits under 100 ms in place of 2,283 |
+
+The allowance is separate from that of urgent segments, which a flood uses up. With 3,000 quiet and 3,000 busy robots, the model's core spends 73% of its time on payload, against 78% before.
+
 ## The signal and the site's budget
 
 A tick's maximum latency was compared with the lowest latency of any segment, so ordinary variation looked like congestion. It is now compared with the lowest smoothed maximum.

@@ -21,9 +21,7 @@ const QUIET_ROBOT_COUNT: usize = 2;
 const QUIET_STEP_COUNT: usize = 20;
 /// The other robots record this much in each step, and change their zone each time.
 const BUSY_PAYLOAD_BYTES: usize = 4000;
-/// A batch of a quiet robot waits only for a write to free the window, and then for its own write.
-const MAX_QUIET_LATENCY_MS: i64 = 2000;
-const FLOOD_SEED_COUNT: u64 = 7;
+const FLOOD_SEED_COUNT: u64 = 8;
 
 fn record_event(simulation: &mut Simulation, robot: usize, step: usize, urgent: bool) {
     let mut payload = vec![0; if robot < QUIET_ROBOT_COUNT { 100 } else { BUSY_PAYLOAD_BYTES }];
@@ -50,8 +48,7 @@ fn set_disk_delay(simulation: &Simulation, delay_ms: u64) {
     }
 }
 
-/// Returns the longest latency of each quiet robot in milliseconds, or nothing after a violation.
-async fn run_overload(simulation: &mut Simulation, has_urgent_flood: bool) -> Vec<i64> {
+async fn run_overload(simulation: &mut Simulation, has_urgent_flood: bool) {
     for server in &mut simulation.world.servers {
         server.extra_settings = "ingest.live_budget_mib = 1";
         server.crash();
@@ -76,7 +73,7 @@ async fn run_overload(simulation: &mut Simulation, has_urgent_flood: bool) -> Ve
         let is_saved = simulation.investigator.truth.lock().events.iter().all(|event| event.saved_at.is_some());
         is_saved.then_some(()).ok_or("an event is not saved".to_owned())
     };
-    let Some(()) = simulation.wait_until(check_saved).await else { return Vec::new() };
+    let Some(()) = simulation.wait_until(check_saved).await else { return };
     assert_eq!(count_refusals(simulation), initial_refusal_count);
     let mut max_latencies_ms = vec![0; robot_count];
     for event in &simulation.investigator.truth.lock().events {
@@ -84,30 +81,23 @@ async fn run_overload(simulation: &mut Simulation, has_urgent_flood: bool) -> Ve
         max_latencies_ms[event.robot] = latency_ms.max(max_latencies_ms[event.robot]);
     }
     let (quiet_latencies_ms, busy_latencies_ms) = max_latencies_ms.split_at(QUIET_ROBOT_COUNT);
+    // A batch of a quiet robot waits only for a write to free the window, and then for its own write.
+    assert!(quiet_latencies_ms.iter().all(|latency_ms| *latency_ms < 2000), "{max_latencies_ms:?}");
     assert!(busy_latencies_ms.iter().any(|latency_ms| *latency_ms > 5000), "no overload: {max_latencies_ms:?}");
-    quiet_latencies_ms.to_vec()
 }
 
-fn measure_quiet_latencies(seed: u64, has_urgent_flood: bool) -> Vec<i64> {
-    let (sender, receiver) = std::sync::mpsc::channel();
-    let schedule =
-        async move |simulation: &mut Simulation| sender.send(run_overload(simulation, has_urgent_flood).await).unwrap();
+fn check_overload(seed: u64, has_urgent_flood: bool) {
+    let schedule = async move |simulation: &mut Simulation| run_overload(simulation, has_urgent_flood).await;
     let outcome = run_schedule(seed, Variant::default(), Setup { is_undersized: true, ..Setup::default() }, schedule);
-    assert_eq!(outcome.violations, [""; 0]);
-    receiver.recv().unwrap()
+    assert_eq!(outcome.violations, [""; 0], "seed={seed}");
 }
 
 #[test]
 fn quiet_robots_do_not_wait_behind_zone_changes() {
-    let latencies_ms = measure_quiet_latencies(0, false);
-    assert!(latencies_ms.iter().all(|latency_ms| *latency_ms < MAX_QUIET_LATENCY_MS), "{latencies_ms:?}");
+    check_overload(0, false);
 }
 
 #[test]
 fn quiet_robots_do_not_wait_behind_a_flood_of_urgent_events() {
-    let runs = Vec::from_iter((0..FLOOD_SEED_COUNT).map(|seed| measure_quiet_latencies(seed, true)));
-    assert!(runs.iter().all(|latencies_ms| latencies_ms[1] < MAX_QUIET_LATENCY_MS), "{runs:?}");
-    // The robot without urgent events misses the limit in about one schedule of five, which is the known issue K23.
-    let timely_run_count = runs.iter().filter(|latencies_ms| latencies_ms[0] < MAX_QUIET_LATENCY_MS).count();
-    assert!(timely_run_count > runs.len() / 2, "{runs:?}");
+    (0..FLOOD_SEED_COUNT).for_each(|seed| check_overload(seed, true));
 }

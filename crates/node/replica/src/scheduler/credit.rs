@@ -23,8 +23,16 @@ const MIN_BURST_BYTES: usize = 16 << 10;
 /// segment. A slow disk frees the window only with each commit, and such a segment would wait for two.
 const RESERVE_DIVISOR: usize = 4;
 const MAX_RESERVE_SEGMENT_BYTES: usize = 4 << 10;
-/// Urgent segments that pass the queue get at most one part in this many of the bytes that the queue admits.
+/// Urgent segments that pass the queue get at most one part in this many of the bytes that the queue admits. So do the
+/// segments of quiet accounts.
 const BYPASS_DIVISOR: usize = 8;
+/// An account is quiet while it stays below this rate, at which a segment counts as at least [`MIN_QUIET_COST_BYTES`].
+/// That allows a heartbeat and one small event in each second, whose overheads alone can exceed a fair share.
+const QUIET_BYTES_PER_SECOND: f64 = 2048.0;
+const MIN_QUIET_COST_BYTES: usize = 1 << 10;
+/// A quiet account may be this far ahead of that rate. Any account is quiet again after [`MAX_QUIET_DEBT`] at that rate.
+const QUIET_BURST: Duration = Duration::from_secs(2);
+const MAX_QUIET_DEBT: Duration = Duration::from_secs(30);
 /// The flat price is at least one part in this many of the batch limit.
 const FLAT_PRICE_DIVISOR: usize = 8;
 /// A round of full batches is this many windows, which is 10 to 20 s.
@@ -56,6 +64,18 @@ struct Account {
     batch_start_time: u64,
     batch_bytes: usize,
     last_wait: Duration,
+    /// When the segments so far would have been sent at [`QUIET_BYTES_PER_SECOND`].
+    quiet_paid_until: Option<Instant>,
+}
+
+impl Account {
+    /// Counts a segment of `length` bytes towards the account's rate, and returns whether the account is still quiet.
+    fn update_rate(&mut self, length: usize, now: Instant) -> bool {
+        let cost = Duration::from_secs_f64(length.max(MIN_QUIET_COST_BYTES) as f64 / QUIET_BYTES_PER_SECOND);
+        let debt = self.quiet_paid_until.map_or(Duration::ZERO, |time| time.saturating_duration_since(now)) + cost;
+        self.quiet_paid_until = Some(now + debt.min(MAX_QUIET_DEBT));
+        debt < QUIET_BURST
+    }
 }
 
 struct WaitingSegment<T> {
@@ -78,6 +98,8 @@ pub(super) struct CreditQueue<T> {
     virtual_time: u64,
     /// Urgent segments may pass the queue and the window while this is positive.
     bypass_bytes: isize,
+    /// The same for the segments of quiet accounts, which a flood of urgent segments must not delay.
+    quiet_bypass_bytes: isize,
     accounts: BTreeMap<AccountId, Account>,
     waiting_segments: BTreeMap<QueueKey, WaitingSegment<T>>,
     waiting_bytes: usize,
@@ -98,6 +120,7 @@ impl<T> CreditQueue<T> {
             flat_price_bytes: MIN_BATCH_BYTES / FLAT_PRICE_DIVISOR,
             virtual_time: 0,
             bypass_bytes: (window_bytes / RESERVE_DIVISOR) as isize,
+            quiet_bypass_bytes: (window_bytes / RESERVE_DIVISOR) as isize,
             accounts: BTreeMap::new(),
             waiting_segments: BTreeMap::new(),
             waiting_bytes: 0,
@@ -113,12 +136,20 @@ impl<T> CreditQueue<T> {
             return Some(item);
         }
         let account = self.accounts.entry(id).or_default();
+        let is_waiting = self.waiting_segments.contains_key(&account.last_key);
+        // The account is not charged, so it keeps its credit for the time when too many accounts are quiet.
+        if account.update_rate(length, now) && self.quiet_bypass_bytes > 0 && !is_waiting {
+            self.quiet_bypass_bytes -= (SEGMENT_OVERHEAD_BYTES + length) as isize;
+            self.used_window_bytes += get_window_cost(length);
+            account.last_wait = Duration::ZERO;
+            return Some(item);
+        }
         let can_bypass = id.is_urgent
             && self.bypass_bytes > 0
             && account.last_key.0 <= self.virtual_time + self.flat_price_bytes as u64
-            && !self.waiting_segments.contains_key(&account.last_key);
+            && !is_waiting;
         // A robot splits a batch at a hole or at the size limit of a segment. The parts wait for one round together.
-        if !self.waiting_segments.contains_key(&account.last_key) || account.batch_bytes >= self.batch_limit_bytes {
+        if !is_waiting || account.batch_bytes >= self.batch_limit_bytes {
             (account.batch_start_time, account.batch_bytes) = (account.last_key.0.max(self.virtual_time), 0);
         }
         account.batch_bytes += SEGMENT_OVERHEAD_BYTES + length;
@@ -153,7 +184,9 @@ impl<T> CreditQueue<T> {
         self.virtual_time = self.virtual_time.max(paid_time.saturating_sub(burst_bytes as u64));
         self.used_window_bytes += get_window_cost(segment.length);
         self.waiting_bytes -= segment.length;
-        self.bypass_bytes += ((SEGMENT_OVERHEAD_BYTES + segment.length) / BYPASS_DIVISOR) as isize;
+        let earned_bytes = ((SEGMENT_OVERHEAD_BYTES + segment.length) / BYPASS_DIVISOR) as isize;
+        self.bypass_bytes += earned_bytes;
+        self.quiet_bypass_bytes += earned_bytes;
         self.longest_wait = self.longest_wait.max(wait);
         self.accounts.entry(segment.account).or_default().last_wait = wait;
         Some(segment.item)
@@ -180,7 +213,9 @@ impl<T> CreditQueue<T> {
         let price_bytes = mean_batch_bytes * (self.batch_limit_bytes + mean_batch_bytes) / (2 * self.batch_limit_bytes);
         self.flat_price_bytes = price_bytes.max(self.batch_limit_bytes / FLAT_PRICE_DIVISOR);
         self.window_bytes = window_bytes;
-        self.bypass_bytes = self.bypass_bytes.min((window_bytes / RESERVE_DIVISOR) as isize);
+        for bypass_bytes in [&mut self.bypass_bytes, &mut self.quiet_bypass_bytes] {
+            *bypass_bytes = (*bypass_bytes).min((window_bytes / RESERVE_DIVISOR) as isize);
+        }
         self.longest_wait = self.longest_wait.mul_f64(WAIT_DECAY);
     }
 

@@ -118,7 +118,25 @@ fn small_segment_passes_a_full_window_until_its_account_is_spent() {
         queue.push_segment(AccountId { robot: RobotId(robot), is_urgent: false }, length, (), now).is_some()
     };
     assert_eq!([0, 0, 1].map(|robot| is_admitted(robot, MAX_WINDOW_COST_BYTES)), [true, false, false]);
-    assert_eq!([2; 5].map(|robot| is_admitted(robot, 500)), [true, true, true, false, false]);
+    // Three segments count as quiet, and the account pays for three more.
+    assert_eq!([2; 8].map(|robot| is_admitted(robot, 500)), [true, true, true, true, true, true, false, false]);
+}
+
+/// The overheads of the quiet robot's segments are about twice its share of the core.
+#[test]
+fn quiet_robot_waits_only_for_the_window_when_its_overheads_exceed_its_share() {
+    let mut robots = [create_robots(1, 650, 500), create_robots(4000, 100, 2000)].concat();
+    run_model(&mut robots);
+    let [quiet_ms, busy_ms] = [0, 1].map(|index| robots[index].max_latency_ms);
+    assert!(quiet_ms < 100 && busy_ms > 10_000, "quiet_ms={quiet_ms}, busy_ms={busy_ms}");
+    assert!(get_efficiency(&robots) > 0.9, "efficiency={}", get_efficiency(&robots));
+}
+
+#[test]
+fn many_quiet_robots_leave_most_of_the_core_to_batches() {
+    let mut robots = [create_robots(3000, 650, 500), create_robots(3000, 100, 2000)].concat();
+    run_model(&mut robots);
+    assert!(get_efficiency(&robots) > 0.7, "efficiency={}", get_efficiency(&robots));
 }
 
 #[test]
