@@ -9,4 +9,4 @@ pub mod policy;
 mod service;
 
 pub use description::{convert_hold, describe_case, describe_selection, describe_trigger};
-pub use service::{BundleStores, CaseHost, Components, start_service, summarize_coverage};
+pub use service::{BundleStores, CaseHost, Components, is_last_copy, start_service, summarize_coverage};

@@ -49,7 +49,7 @@ pub struct CaseCoverage {
     pub incomplete_count: u64,
     /// The names of the first of those.
     pub incomplete_robots: Vec<String>,
-    /// The spans whose replicas did not answer.
+    /// The spans whose replicas did not answer. It is at least 1 if a robot without spans, such as a cited one, was unreadable.
     pub unavailable_span_count: u64,
     /// The spans that the recorder has lost or deleted.
     pub lost_span_count: u64,
@@ -58,7 +58,7 @@ pub struct CaseCoverage {
 }
 
 impl CaseCoverage {
-    /// Whether a bundle with this coverage can replace one with `old`.
+    /// Whether a bundle with this coverage can replace one with `old`, unless that one is the last copy of an event.
     ///
     /// The number of events alone cannot decide: it also falls when a later upload shows that a robot was elsewhere.
     pub fn supersedes(&self, old: &Self) -> bool {

@@ -14,9 +14,10 @@ use cbb_api::cases::{
 use cbb_api::query::ResultCounts;
 use cbb_api::warnings::encode_warnings;
 use cbb_api::window::format_time;
-use cbb_cases::{convert_hold, describe_case, summarize_coverage};
+use cbb_cases::{convert_hold, describe_case, is_last_copy, summarize_coverage};
 use cbb_control_state::{Case, CaseChange, CaseCommand, CaseEvent, CaseNote, Command, ControlState, SavedBundle};
-use cbb_query::{AncestorOptions, EventReference, QueryError, Question, Subject};
+use cbb_query::{AncestorOptions, EventReference, QueryError, Question, ScopedEngine, Subject};
+use cbb_server::build_trust_root;
 use cbb_warning::Warning;
 use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
@@ -228,6 +229,12 @@ async fn respond_with_saved_bundle(state: &AppState, case: &Case, bundle: &Saved
     Ok((headers, file).into_response())
 }
 
+/// Whether the saved bundle of `case` is readable, and has an event that the cluster can lack.
+async fn has_lost_saved_events(state: &AppState, registry: &ControlState, queries: &ScopedEngine, case: &Case) -> bool {
+    let Ok(file) = state.node.bundle_stores.read_bundle(case).await else { return false };
+    is_last_copy(&state.node.platform, queries, file, build_trust_root(registry)).await
+}
+
 /// Streams the bundle of a case. That is a new export, or the saved bundle if the cluster has lost a part of it.
 #[utoipa::path(post, path = "/v1/cases/export", tag = "cases", request_body = ExportCase, responses((status = 200, content_type = "application/octet-stream")))]
 async fn export_case(
@@ -255,7 +262,10 @@ async fn export_case(
         match queries.run_export(convert_hold(&registry, &case.selection), None, &state.node.transparency).await {
             Ok((result, sources)) => {
                 let coverage = summarize_coverage(&registry, &case, result.get_answer(), &sources);
-                if saved.is_none_or(|bundle| coverage.supersedes(&bundle.coverage)) {
+                if saved.is_none_or(|bundle| coverage.supersedes(&bundle.coverage))
+                    && (saved.is_none_or(|bundle| coverage.is_equivalent(&bundle.coverage))
+                        || !has_lost_saved_events(&state, &registry, &queries, &case).await)
+                {
                     audit_other_sites(&state, &principal, "case.export", result.get_answer()).await?;
                     let issuer = queries.create_part_issuer(&principal.name, Default::default());
                     return Ok(respond_with_bundle(result, sources, &issuer));

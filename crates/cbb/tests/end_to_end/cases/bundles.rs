@@ -202,9 +202,7 @@ async fn wait_for_saved_types(cluster: &TestCluster, prefix: &str, expected_type
     let has_types = async || {
         let is_saved = |case: &Value| get_name(case).starts_with(prefix) && case["bundle_saved"] == true;
         let case = wait_for_case(cluster, "the bundle is saved", is_saved).await;
-        let mut types = list_types(&export_case(cluster, &format!("{} --saved", get_name(&case))).await["events"]);
-        types.sort();
-        (types == expected_types).then_some(())
+        (list_exported_types(cluster, &format!("{} --saved", get_name(&case))).await == expected_types).then_some(())
     };
     wait_until(&format!("the bundle of {prefix} has {expected_types:?}"), has_types).await;
 }
@@ -396,4 +394,63 @@ async fn complete_case_becomes_incomplete_when_a_loss_is_declared_later() {
         .await;
     assert!(list_reasons(&export_case(&cluster, "claim --saved").await).contains(&"cart overflow".to_owned()));
     cart.finish().await;
+}
+
+/// Saves the incomplete case `claim`, whose `collision` cites an archived `grant` of a robot of another site.
+/// Then it destroys the archive's objects, and uploads the `swerve` of the incomplete robot.
+async fn destroy_cause_of_saved_case(is_loss_reported: bool) -> TestCluster {
+    let cluster = start_with_stores(&["door"]).await;
+    let grant = record_event(&cluster, "door", json!({"type": "grant"})).await;
+    crate::history::wait_until_logged(&cluster, &close_window(&cluster, Timestamp::now(), &["door"]).await).await;
+    cluster.run("archive run --all").await.assert_success();
+    cluster.run("site create depot").await.assert_success();
+    for robot in ["tug", "crane"] {
+        cluster.run(&format!("robot enroll {robot} --site depot --robot-dir {robot}")).await.assert_success();
+    }
+    let start = Timestamp::now();
+    record_with(&cluster, "crane", "--offline", &[json!({"type": "swerve"})]).await;
+    record_event(&cluster, "tug", json!({"type": "collision", "citations": [grant["token"]]})).await;
+    let selection = format!("--site depot --from {start} --to {}", Timestamp::now());
+    let seal_window = async |robot: &str| {
+        record_with(&cluster, robot, "", &[]).await;
+        crate::robot_session::is_sealed(&run_query(&cluster, &selection).await, robot).then_some(())
+    };
+    wait_until("the tug has sealed the window", async || seal_window("tug").await).await;
+    cluster.run(&format!("case create claim {selection}")).await.assert_success();
+    wait_for_saved_types(&cluster, "claim", &["collision", "grant*"]).await;
+
+    let objects = crate::history::find_files(&cluster, "/objects/");
+    let remove_objects = |_: &Path| objects.iter().for_each(|(_, path)| drop(std::fs::remove_file(path)));
+    crate::history::restart_nodes(&cluster, remove_objects).await;
+    if is_loss_reported {
+        assert_eq!(cluster.run("scrub").await.status, 1);
+    }
+    wait_until("the crane has sealed the window", async || seal_window("crane").await).await;
+    cluster
+}
+
+/// Returns the sorted types of the bundle that `cbb case export` writes with `arguments`.
+async fn list_exported_types(cluster: &TestCluster, arguments: &str) -> Vec<String> {
+    let mut types = list_types(&export_case(cluster, arguments).await["events"]);
+    types.sort();
+    types
+}
+
+#[tokio::test]
+async fn bundle_keeps_a_cause_that_is_unreadable() {
+    let cluster = destroy_cause_of_saved_case(false).await;
+    // The export applies the rule of the replacement to an evaluation of its own.
+    assert_eq!(list_exported_types(&cluster, "claim").await, ["collision", "grant*"]);
+    assert_eq!(list_exported_types(&cluster, "claim --saved").await, ["collision", "grant*"]);
+}
+
+#[tokio::test]
+async fn bundle_keeps_a_cause_that_the_cluster_has_lost_and_a_second_case_saves_a_late_upload() {
+    let cluster = destroy_cause_of_saved_case(true).await;
+    let is_upload_saved = |case: &Value| case["complete"] == true && case["bundle_saved"] == true;
+    let case = wait_for_case(&cluster, "a bundle has the late upload", is_upload_saved).await;
+    for arguments in ["claim --saved", "claim"] {
+        assert_eq!(list_exported_types(&cluster, arguments).await, ["collision", "grant*"]);
+    }
+    assert_eq!(list_exported_types(&cluster, &format!("{} --saved", get_name(&case))).await, ["collision", "swerve"]);
 }

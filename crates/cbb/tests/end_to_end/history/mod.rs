@@ -132,7 +132,7 @@ async fn archive_everything(cluster: &TestCluster) {
 }
 
 /// Kills all nodes, calls `change` with the data directory of each, and starts them with empty caches.
-async fn restart_nodes(cluster: &TestCluster, change: impl Fn(&Path)) {
+pub async fn restart_nodes(cluster: &TestCluster, change: impl Fn(&Path)) {
     for index in 0..3 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
@@ -158,7 +158,7 @@ fn get_shifted_time(day_count: i64) -> Timestamp {
 }
 
 /// Returns the files of the workspace whose path contains `pattern`, with their sizes, largest first.
-fn find_files(cluster: &TestCluster, pattern: &str) -> Vec<(u64, PathBuf)> {
+pub fn find_files(cluster: &TestCluster, pattern: &str) -> Vec<(u64, PathBuf)> {
     let entries = walkdir::WalkDir::new(cluster.get_path("")).into_iter().flatten();
     let mut files: Vec<_> = entries
         .filter(|entry| entry.file_type().is_file() && entry.path().to_str().unwrap().contains(pattern))

@@ -60,7 +60,8 @@ pub fn summarize_coverage(state: &ControlState, case: &Case, answer: &Answer, so
         covered_count: summary.covered.len() as u64,
         incomplete_count,
         incomplete_robots,
-        unavailable_span_count: count_spans(&[Reason::ReplicasUnavailable]) as u64,
+        unavailable_span_count: (count_spans(&[Reason::ReplicasUnavailable]) as u64)
+            .max(u64::from(!summary.is_fork_absence_confirmed)),
         lost_span_count: count_spans(&[Reason::RecorderLoss, Reason::Expired]) as u64,
         fingerprint: compute_answer_fingerprint(answer),
     }

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::Components;
 use super::coverage::{compute_answer_fingerprint, compute_fingerprint, list_uncovered_robots, summarize_coverage};
+use super::replacement::BundleComparison;
 use crate::convert_hold;
 use crate::policy::{Job, JobHistory, create_gone_payload_note, format_case_prefix};
 
@@ -215,15 +216,34 @@ impl CaseJob {
         };
         let has_improved =
             is_better(self.case.coverage.as_ref().filter(|saved| saved.history_id == coverage.history_id));
-        if has_improved {
-            self.commit_coverage(coverage.clone()).await?;
+        let needs_save = is_better(self.case.bundle.as_ref().map(|bundle| &bundle.coverage))
+            && !self.components.stores.list_stores().is_empty();
+        let encoded = if needs_save { Some(self.encode_bundle(export, coverage.clone()).await?) } else { None };
+        if let Some((saved, (_, file))) = self.case.bundle.as_ref().zip(encoded.as_ref()) {
+            let comparison = self.compare_with_saved_bundle(saved, file.clone()).await?;
+            if comparison.has_losses {
+                if comparison.has_additions {
+                    self.components.open_supplement(&self.case).await?;
+                }
+                return Ok(false);
+            }
         }
-        let needs_save = is_better(self.case.bundle.as_ref().map(|bundle| &bundle.coverage));
-        if needs_save && !self.components.stores.list_stores().is_empty() {
-            let (bundle, file) = self.encode_bundle(export, coverage).await?;
+        if has_improved {
+            self.commit_coverage(coverage).await?;
+        }
+        if let Some((bundle, file)) = encoded {
             self.save_bundle(bundle, file).await?;
         }
         Ok(has_improved)
+    }
+
+    async fn compare_with_saved_bundle(&self, saved: &SavedBundle, export: Bytes) -> Result<BundleComparison, String> {
+        let saved = match self.components.stores.read_bundle(&self.case).await {
+            Ok(file) => file,
+            // That records each damaged copy, so a bundle without an intact copy blocks no replacement.
+            Err(_) => self.read_any_copy(saved).await?,
+        };
+        self.components.compare_bundles(&self.open_queries(), saved, export).await
     }
 
     /// Replaces `saved`, which is of another history, if `export` has all of its events. Otherwise a second case saves
@@ -242,7 +262,7 @@ impl CaseJob {
             return Ok(false);
         }
         let (bundle, file) = self.encode_bundle(export, coverage.clone()).await?;
-        let comparison = self.components.compare_with_saved_bundle(&self.case, file.clone()).await?;
+        let comparison = self.compare_with_saved_bundle(saved, file.clone()).await?;
         // The reconciliation of the stores would return to a bundle that it prefers.
         let is_replaced = !comparison.has_losses
             && (comparison.has_additions || coverage.supersedes(&saved.coverage))

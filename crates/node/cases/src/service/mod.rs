@@ -6,10 +6,10 @@
 
 mod coverage;
 mod evaluation;
-mod lost_history;
 mod match_lookup;
 mod reconciliation;
 mod redating;
+mod replacement;
 mod stores;
 mod trigger_copies;
 mod trigger_reader;
@@ -30,6 +30,7 @@ use cbb_transparency::Transparency;
 use tokio::task::JoinSet;
 
 pub use self::coverage::summarize_coverage;
+pub use self::replacement::is_last_copy;
 pub use self::stores::BundleStores;
 
 /// How often a node with triggers or open cases looks for work.

@@ -13,10 +13,10 @@ use crate::policy::{BundleVersion, CASES_PREFIX, StoredVersion, format_case_pref
 const INTERVAL: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Whether nothing is lost if a store that has `current` deletes the bundle of `old`.
+/// Whether nothing is lost if a store that has `current` deletes the bundle of `old`. The contents of a bundle of another
+/// history may never have been compared with those of `current`.
 fn is_replaced(old: &SavedBundle, current: &SavedBundle) -> bool {
-    current.coverage.supersedes(&old.coverage)
-        && (current.coverage.is_complete || current.coverage.history_id == old.coverage.history_id)
+    current.coverage.supersedes(&old.coverage) && current.coverage.history_id == old.coverage.history_id
 }
 
 impl Components {
