@@ -4,6 +4,7 @@ use super::erasure::{erase, list_served_types};
 use super::identity::{wait_for_problem, wait_until_healthy};
 use super::*;
 use crate::investigation::{record_event, wait_for_event_age};
+use crate::operations::backup::import::{restore_without_disks, wait_for_copies};
 
 const WAIT_PROBLEM: &str = "because cart can still upload events of its window";
 
@@ -16,7 +17,8 @@ async fn record_offline_reaction(cluster: &TestCluster) -> [String; 2] {
     let order = record_event(cluster, "planner", json!({"type": "order", "payload": 1})).await;
     let planner_window = close_window(cluster, start, &["cart", "planner"]).await;
     let start = Timestamp::now();
-    record_with(cluster, "cart", "--offline", &[json!({"type": "brake", "citations": [order["token"]]})]).await;
+    let brake = json!({"type": "brake", "subjects": ["door"], "citations": [order["token"]]});
+    record_with(cluster, "cart", "--offline", &[brake]).await;
     let cart_window = close_window(cluster, start, &["planner"]).await;
     wait_for_event_age(cluster, "--robot planner --include-system", 2).await;
     [format!("{cart_window} --robot cart"), format!("{planner_window} --robot planner")]
@@ -42,6 +44,56 @@ async fn hold_and_case_keep_what_a_later_upload_cites() {
         cluster.run("retention apply").await.assert_success();
         assert_eq!(list_served_types(&cluster, &earlier).await, ["order"]);
     }
+}
+
+#[tokio::test]
+async fn hold_of_a_robot_keeps_what_a_later_upload_of_an_observer_cites() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door", "planner"]).await;
+    let [held, earlier] = record_offline_reaction(&cluster).await;
+    let held = held.replace("--robot cart", "--robot door");
+    close_window(&cluster, Timestamp::now(), &["door"]).await;
+    cluster.run(&format!("hold create claim {held}")).await.assert_success();
+    cluster.run("retention set --type order --type memo --max-age 1s").await.assert_success();
+    cluster.run("retention apply").await.assert_success();
+    assert_eq!(list_served_types(&cluster, &earlier).await, ["memo", "order"]);
+    wait_for_problem(&cluster, WAIT_PROBLEM).await;
+
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    cluster.run("retention apply").await.assert_success();
+    assert_eq!(list_served_types(&cluster, &earlier).await, ["order"]);
+}
+
+#[tokio::test]
+async fn import_keeps_what_a_later_upload_cites_although_another_history_has_expired_it() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart", "planner"]).await;
+    cluster.run("backup --output backup").await.assert_success();
+    let [held, earlier] = record_offline_reaction(&cluster).await;
+    wait_for_copies(&cluster).await;
+    cluster.nodes.stop_node(2).await.unwrap();
+    super::formats::copy_files(cluster.nodes.get_node_data_directory(2), &cluster.get_path("old-disk"));
+    cluster.nodes.start_node(2).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    cluster.run("retention set --type order --type memo --max-age 1s").await.assert_success();
+    wait_until("the payloads have expired", async || {
+        cluster.run("retention apply").await.assert_success();
+        list_served_types(&cluster, &earlier).await.is_empty().then_some(())
+    })
+    .await;
+    restore_without_disks(&cluster).await;
+    cluster.run("node import old-disk").await.assert_success();
+    cluster.run(&format!("hold create claim {held}")).await.assert_success();
+    assert_eq!(list_served_types(&cluster, &earlier).await, ["memo", "order"]);
+
+    cluster.run("node import disk-0").await.assert_success();
+    let read_status = async || cluster.run("status").await.assert_success().stdout;
+    let is_deferred = |status: &str| status.contains("until every hold has been evaluated");
+    let is_evaluated = |status: &String| !is_deferred(status) || status.contains(WAIT_PROBLEM);
+    let status = wait_until("the hold is evaluated", async || Some(read_status().await).filter(is_evaluated)).await;
+    assert_eq!(list_served_types(&cluster, &earlier).await, [""; 0]);
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    wait_until("the expiries are decided", async || (!is_deferred(&read_status().await)).then_some(())).await;
+    assert_eq!(list_served_types(&cluster, &earlier).await, ["order"]);
+    assert!(status.contains(WAIT_PROBLEM), "{status}");
 }
 
 #[tokio::test]
@@ -89,6 +141,7 @@ async fn hold_waits_for_a_forked_robot_until_its_next_chain_is_salvaged() {
     let start = Timestamp::now();
     record_with(&cluster, "cart", "--offline", &[json!({"type": "brake", "citations": [order["token"]]})]).await;
     let held = format!("--site plant --from {start} --to {} --robot cart", Timestamp::now());
+    close_window(&cluster, start, &["planner"]).await;
     cluster.run(&format!("hold create claim {held}")).await.assert_success();
     cluster.run("retention set --type order --type memo --max-age 1s").await.assert_success();
     cluster.run("retention apply").await.assert_success();

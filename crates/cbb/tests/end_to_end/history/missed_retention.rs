@@ -33,6 +33,8 @@ async fn assert_restart_keeps_incident(command_lines: &[&str]) {
     let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
     record_with(&cluster, "door", "", &create_events("lidar")).await;
     let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    // A hold waits for every robot of its site.
+    close_window(&cluster, Timestamp::now(), &["door"]).await;
     cluster.run(&format!("hold create claim {}", incident.selection)).await.assert_success();
     advance_clocks(&cluster, 2).await;
     cluster.run("retention set --type lidar --max-age 1d").await.assert_success();

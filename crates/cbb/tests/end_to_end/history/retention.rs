@@ -90,6 +90,8 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     leave_margin().await;
     let held = Incident::record(&cluster, &[json!({"type": "crash", "citations": [open["token"]]})]).await;
     assert_eq!(list_types(&held.events), ["map*", "open*", "crash"]);
+    // A hold waits for every robot of its site.
+    close_window(&cluster, Timestamp::now(), &["door"]).await;
     cluster.run(&format!("hold create claim {}", held.selection)).await.assert_success();
     cluster.run(&format!("hold create claim {}", before.selection)).await.assert_error(2, "claim");
     leave_margin().await;
@@ -134,6 +136,8 @@ async fn hold_keeps_the_causes_that_its_answer_omits_and_other_targets_are_expir
     }
     let held = Incident::record(&cluster, &selections[0]).await;
     assert_eq!(run_query(&cluster, &held.selection).await["omitted_context_count"], 440);
+    // A hold waits for every robot of its site.
+    close_window(&cluster, Timestamp::now(), &["door", "gate"]).await;
     cluster.run(&format!("hold create claim {}", held.selection)).await.assert_success();
     cluster.run("retention set --other-types --max-age 20d").await.assert_success();
     advance_clocks(&cluster, 40).await;

@@ -1,7 +1,7 @@
 //! Backup, and restore after the loss of every node.
 
 mod file_owner;
-mod import;
+pub mod import;
 mod later_changes;
 mod node_keys;
 mod revocation_marks;

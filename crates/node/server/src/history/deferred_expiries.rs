@@ -30,44 +30,84 @@ fn is_decided_here(node: &Node, state: &ControlState, chain: &ChainId) -> bool {
     }
 }
 
-async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &HoldTimes) -> Result<(), String> {
+/// The sequences of one chain that the holds keep from the expiries of another history.
+#[derive(Default)]
+struct KeptSequences {
+    /// Those that a hold needs. They are served again.
+    held: SequenceSet,
+    /// The others that a robot's later upload can cite. Their expiry stays deferred.
+    undecided: SequenceSet,
+}
+
+fn get_expired_sequences(change: &mut ExpiryChange) -> Option<&mut SequenceSet> {
+    match change {
+        ExpiryChange::Expire { ranges: ExpiredRanges { sequences, .. }, .. }
+        | ExpiryChange::Erase { ranges: ErasedRanges { sequences, .. }, .. } => Some(sequences),
+        _ => None,
+    }
+}
+
+/// Returns the part of `change` that is committed now, and the part that stays deferred.
+fn split_change(change: &ExpiryChange, kept: Option<&KeptSequences>) -> (ExpiryChange, Option<ExpiryChange>) {
+    let (mut committed, mut deferred) = (change.clone(), change.clone());
+    let Some(KeptSequences { held, undecided }) = kept else { return (committed, None) };
+    if let Some(sequences) = get_expired_sequences(&mut committed) {
+        *sequences = sequences.subtract(held).subtract(undecided);
+    }
+    let remainder = get_expired_sequences(&mut deferred).map_or(undecided, |sequences| {
+        *sequences = sequences.intersect(undecided);
+        sequences
+    });
+    let is_deferred = !remainder.is_empty();
+    (committed, is_deferred.then_some(deferred))
+}
+
+/// Decides the changes of the history that knew `known_holds`. Returns whether some of them wait for a robot's upload.
+async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &HoldTimes) -> Result<bool, String> {
     let chains = state.imports.deferred_expiries.iter_chains(known_holds);
     let chains = Vec::from_iter(chains.filter(|(chain, _)| is_decided_here(node, state, chain)));
     if chains.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
-    let mut plan = RetentionPlan { losses: losses::list_chain_losses(state), ..RetentionPlan::default() };
+    let create_plan = || RetentionPlan { losses: losses::list_chain_losses(state), ..RetentionPlan::default() };
+    let (mut plan, mut waiting_plan) = (create_plan(), create_plan());
     for hold in Vec::from_iter(state.iter_unknown_holds(known_holds)) {
-        (holds::protect_known_entries(node, state, &hold.selection, &mut plan).await)
+        let held_until = (holds::protect_known_entries(node, state, &hold.selection, &mut plan).await)
             .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
+        waiting_plan.held_until = waiting_plan.held_until.max(held_until);
     }
-    let (archive, mut held) = (&node.history.archive, BTreeMap::<ChainId, SequenceSet>::new());
+    let (archive, mut kept) = (&node.history.archive, BTreeMap::<ChainId, KeptSequences>::new());
     archive.import_entries().await.map_err(|error| error.to_string())?;
     for (chain, _) in &chains {
-        if let Some(robot) = state.robots.get_by_chain(chain) {
-            let sequences = archive.find_held_sequences(&plan, robot.id, **chain).await;
-            held.insert(**chain, sequences.map_err(|error| error.to_string())?);
+        let Some(robot) = state.robots.get_by_chain(chain) else { continue };
+        let find_sequences = |plan| archive.find_held_sequences(plan, robot.id, **chain);
+        let kept = kept.entry(**chain).or_default();
+        kept.held = find_sequences(&plan).await.map_err(|error| error.to_string())?;
+        if waiting_plan.held_until.is_some() {
+            kept.undecided =
+                find_sequences(&waiting_plan).await.map_err(|error| error.to_string())?.subtract(&kept.held);
         }
     }
     let deferred = Vec::from_iter(chains.into_iter().flat_map(|(_, changes)| changes.iter().cloned()));
     for changes in Vec::from_iter(split_changes(&deferred)) {
-        let mut remainder = changes.to_vec();
-        for change in &mut remainder {
-            if let ExpiryChange::Expire { chain, ranges: ExpiredRanges { sequences, .. }, .. }
-            | ExpiryChange::Erase { chain, ranges: ErasedRanges { sequences, .. } } = change
-                && let Some(held) = held.get(chain)
-            {
-                *sequences = sequences.subtract(held);
-            }
+        let (committed, remainder): (Vec<_>, Vec<_>) =
+            changes.iter().map(|change| split_change(change, kept.get(&change.get_chain()))).unzip();
+        let remainder = Vec::from_iter(remainder.into_iter().flatten());
+        if remainder == changes {
+            continue;
         }
         // With the version, the commit fails if a hold has been created since `state`.
-        let mut commands = create_expiry_commands(Some(state.retention.get_policy_version(&state.holds)), &remainder);
+        let mut commands = create_expiry_commands(Some(state.retention.get_policy_version(&state.holds)), &committed);
         commands.push(Command::Case(CaseCommand::CheckHoldVersion(state.cases.get_hold_version())));
-        let (known_holds, changes) = (known_holds.clone(), changes.to_vec());
-        commands.push(Command::Import(ImportCommand::ResolveExpiries { known_holds, changes }));
+        let resolution = ImportCommand::ResolveExpiries { known_holds: known_holds.clone(), changes: changes.to_vec() };
+        commands.push(Command::Import(resolution));
+        if !remainder.is_empty() {
+            let deferral = ImportCommand::DeferExpiries { known_holds: known_holds.clone(), changes: remainder };
+            commands.push(Command::Import(deferral));
+        }
         node.control.propose(Command::Atomic(commands)).await.map_err(|error| error.to_string())?;
     }
-    Ok(())
+    Ok(waiting_plan.held_until.is_some())
 }
 
 /// Decides the deferred expiries of the shards of which this node is the primary, whenever there are some.
@@ -83,9 +123,10 @@ pub(super) async fn decide_deferred_expiries(node: Weak<Node>) {
         |state: &Arc<ControlState>| !state.imports.deferred_expiries.is_empty() && state.check_deletion().is_ok();
     while states.wait_for(is_due).await.is_ok() {
         let Some(node) = node.upgrade() else { return };
-        let (state, mut has_failed) = (node.control.get_state(), false);
+        let (state, mut has_failed, mut is_waiting) = (node.control.get_state(), false, false);
         for known_holds in Vec::from_iter(state.imports.deferred_expiries.iter_known_holds()) {
             let result = decide_changes(&node, &state, known_holds).await;
+            is_waiting |= result == Ok(true);
             if let Err(cause) = &result {
                 job.record_result(&result);
                 tracing::warn!(cause, "cannot yet take over the expiries of another history");
@@ -93,7 +134,8 @@ pub(super) async fn decide_deferred_expiries(node: Weak<Node>) {
             }
         }
         drop(node);
-        retry_interval = if has_failed { (2 * retry_interval).min(MAX_RETRY_INTERVAL) } else { MIN_RETRY_INTERVAL };
+        retry_interval =
+            if has_failed || is_waiting { (2 * retry_interval).min(MAX_RETRY_INTERVAL) } else { MIN_RETRY_INTERVAL };
         tokio::time::sleep(retry_interval).await;
         if !has_failed || !is_due(&states.borrow()) {
             job.clear_failure();

@@ -1,6 +1,6 @@
 //! Reports the holds for which retention waits, and notices when a wait ends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
 use std::time::Duration;
 
@@ -20,7 +20,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(600);
 /// The evaluations are followed by a pause of this many times their duration.
 const PAUSE_FACTOR: u32 = 20;
 
-/// Returns the waits of the active holds that can delay a rule or an erasure. Only the leader keeps those up to date.
+/// Returns the waits of the active holds that can delay a rule, an erasure or an imported expiry. Only the leader
+/// keeps those up to date.
 fn list_current_waits(node: &Node, state: &ControlState) -> Vec<(String, HoldWait)> {
     let mut waits = node.history.hold_waits.list_waits();
     if waits.is_empty() || !node.control.is_leader() {
@@ -31,7 +32,9 @@ fn list_current_waits(node: &Node, state: &ControlState) -> Vec<(String, HoldWai
     let evaluations = || state.erasures.iter().filter_map(|(_, evaluation)| evaluation);
     waits.retain(|(name, _)| {
         active_names.contains(name)
-            && (state.has_retention_rule() || evaluations().any(|evaluation| evaluation.holds.contains(name)))
+            && (state.has_retention_rule()
+                || !state.imports.deferred_expiries.is_empty()
+                || evaluations().any(|evaluation| evaluation.holds.contains(name)))
     });
     waits
 }
@@ -59,9 +62,17 @@ pub(super) async fn update_hold_waits(node: Weak<Node>) {
         sleep(pause).await;
         let (Some(node), started_at) = (node.upgrade(), Instant::now()) else { return };
         let state = node.control.get_state();
-        for (name, wait) in list_current_waits(&node, &state) {
+        let waits = list_current_waits(&node, &state).into_iter();
+        let mut holds = BTreeMap::from_iter(waits.map(|(name, wait)| (name, wait.selection)));
+        // The primaries decide the expiries of another history, and only the leader reports their waits.
+        if node.control.is_leader() && state.check_deletion().is_ok() {
+            let known_holds = state.imports.deferred_expiries.iter_known_holds();
+            let unknown_holds = known_holds.flat_map(|known_holds| state.iter_unknown_holds(known_holds));
+            holds.extend(unknown_holds.map(|hold| (hold.name.clone(), hold.selection.clone())));
+        }
+        for (name, selection) in holds {
             let mut plan = RetentionPlan { losses: list_chain_losses(&state), ..RetentionPlan::default() };
-            protect_hold(&node, &state, &name, &wait.selection, &mut plan).await;
+            protect_hold(&node, &state, &name, &selection, &mut plan).await;
         }
         pause = (started_at.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE);
     }

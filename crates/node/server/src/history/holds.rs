@@ -144,19 +144,20 @@ pub(super) async fn protect_hold(
     cause
 }
 
-/// Like [`protect_hold`], but waits for no robot, and fails with the evaluation. For the expiries of another history: a
-/// payload that `plan` keeps is served again for good, which a robot that only can cite it does not justify.
+/// Like [`protect_hold`], but adds only what `hold` is known to need, and fails with the evaluation. If a robot can still
+/// upload the window, it returns the time until which that upload can cite any entry.
 pub(super) async fn protect_known_entries(
     node: &Node,
     state: &Arc<ControlState>,
     hold: &HoldSelection,
     plan: &mut RetentionPlan,
-) -> Result<(), String> {
+) -> Result<Option<i64>, String> {
     let window = add_margins(hold);
-    if evaluate_hold(node, state, hold, window, plan).await?.has_loss {
+    let evaluation = evaluate_hold(node, state, hold, window, plan).await?;
+    if evaluation.has_loss {
         plan.held_until = plan.held_until.max(Some(window.to));
     }
-    Ok(())
+    Ok((!evaluation.pending_robots.is_empty()).then_some(window.to))
 }
 
 fn add_margins(hold: &HoldSelection) -> Window {
@@ -188,13 +189,13 @@ async fn evaluate_hold(
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
-    let mut has_loss = has_bystander_loss(node, state, hold).await?;
+    let (mut has_loss, mut pending_robots) = evaluate_unselected_robots(node, state, hold).await?;
     let (mut slices, mut earliest) = (SlicedQuery::new(node, convert_hold(state, hold)), window.from);
     if !hold.zones.is_empty() || hold.near.is_some() {
         // A later fork or upload can select any of these robots, when it is too late to keep what they cite.
         slices.selected_robots.extend(robots.iter().map(|robot| robot.name.clone()));
     }
-    let (mut pending_robots, mut undated_robots) = (BTreeSet::new(), BTreeSet::new());
+    let mut undated_robots = BTreeSet::new();
     while let Some(result) = slices.run_next_confirmed().await? {
         // Only a query that names one robot loads all entries of its boots without an anchor.
         for span in &result.get_answer().get_summary().incomplete {
@@ -235,24 +236,26 @@ async fn evaluate_hold(
     Ok(Evaluation { earliest, has_loss, pending_robots })
 }
 
-/// Whether a robot that `hold` does not name has lost entries in its window. Their subjects can name a held robot.
-async fn has_bystander_loss(node: &Node, state: &ControlState, hold: &HoldSelection) -> Result<bool, String> {
+/// Returns whether the robots that `hold` does not name have lost entries in its window, and those of them that can still
+/// upload some. The subjects of such entries can name a held robot.
+async fn evaluate_unselected_robots(
+    node: &Node,
+    state: &ControlState,
+    hold: &HoldSelection,
+) -> Result<(bool, BTreeSet<String>), String> {
     let selection = convert_hold(state, hold);
-    let is_bystander = |robot: &&Arc<Robot>| {
-        !selection.accepts_robot(&robot.name)
-            && robot.was_in_site(hold.site, hold.from, hold.to)
-            && iter_robot_losses(state, robot.id).next().is_some()
-    };
-    let names = Vec::from_iter(state.robots.iter_site(hold.site).filter(is_bystander).map(|robot| robot.name.clone()));
+    let is_unselected =
+        |robot: &&Arc<Robot>| !selection.accepts_robot(&robot.name) && robot.was_in_site(hold.site, hold.from, hold.to);
+    let names = Vec::from_iter(state.robots.iter_site(hold.site).filter(is_unselected).map(|robot| robot.name.clone()));
+    let (mut has_loss, mut pending_robots) = (false, BTreeSet::new());
     for robots in names.chunks(Selection::MAX_NAMES) {
         let (robots, types) = (robots.to_vec(), vec![cbb_format::system::ANCHOR.into()]);
         let selection = Selection { robots, types, ..Selection::new(&selection.site, hold.from, hold.to) };
         let mut slices = SlicedQuery::new(node, selection);
         while let Some(result) = slices.run_next_confirmed().await? {
-            if has_lost_entries(result.get_answer(), state) {
-                return Ok(true);
-            }
+            has_loss |= has_lost_entries(result.get_answer(), state);
+            pending_robots.extend(list_pending_robots(result.get_answer(), state)?);
         }
     }
-    Ok(false)
+    Ok((has_loss, pending_robots))
 }

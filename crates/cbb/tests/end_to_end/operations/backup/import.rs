@@ -11,7 +11,7 @@ use crate::operations::workload::query_site;
 use crate::robot_faults::copy_directory;
 use crate::robot_session::{run_agent, select_since};
 
-pub(super) async fn wait_for_copies(cluster: &TestCluster) {
+pub async fn wait_for_copies(cluster: &TestCluster) {
     wait_until("every replica has the events", async || {
         (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(())
     })
@@ -19,7 +19,7 @@ pub(super) async fn wait_for_copies(cluster: &TestCluster) {
 }
 
 /// Moves the data directory of each node to `disk-INDEX`, and restores the cluster on empty ones.
-pub(super) async fn restore_without_disks(cluster: &TestCluster) {
+pub async fn restore_without_disks(cluster: &TestCluster) {
     cluster.nodes.stop().await.unwrap();
     for index in 0..3 {
         let directory = cluster.nodes.get_node_data_directory(index);
@@ -149,6 +149,10 @@ async fn import_withholds_and_then_expires_what_an_unknown_hold_does_not_cover()
     tokio::join!(cluster.run("node import disk-0"), check_deferral);
     wait_until("the import succeeds", async || (cluster.run("node import disk-0").await.status == 0).then_some(()))
         .await;
+    // What the hold needs is served while the rest waits for the robots that have not sealed its window.
+    let is_served = async || (list_robots_with_payload().await == ["gate"]).then_some(());
+    wait_until("the held payload is served", is_served).await;
+    crate::investigation::close_window(&cluster, start, &["cart", "gate"]).await;
     wait_until("the holds have been evaluated", async || (!is_deferred().await).then_some(())).await;
     assert_eq!(list_robots_with_payload().await, ["gate"]);
 }
