@@ -64,9 +64,11 @@ impl SourceFile {
         let is_stored = matches!(&copies, [Ok(original), Ok(copy)] if original == copy);
         let contents = match copies {
             [Ok(Some(contents)), _] | [_, Ok(Some(contents))] => contents,
-            [Ok(None), Ok(None)] => Contents::default(),
-            _ => {
-                let table = StoredTable::with_missing_relay(FILE_NAME);
+            copies => {
+                let table = match copies {
+                    [Ok(None), Ok(None)] => StoredTable::with_unknown_locators(),
+                    _ => StoredTable::with_missing_relay(FILE_NAME),
+                };
                 Contents { clock_id: None, state: SourceState { table, ..SourceState::default() } }
             }
         };

@@ -197,7 +197,7 @@ pub(crate) struct StoredTable {
     #[serde(default)]
     lost_spans: LostSpans,
     /// Only a shutdown is certain to store the last ones.
-    #[serde(default)]
+    #[serde(default = "Locators::create_unknown")]
     pub locators: Locators<SourceId>,
 }
 
@@ -209,7 +209,12 @@ impl StoredTable {
         let registration = Registration { description, role: SourceRole::Relay, session: None };
         let source =
             StoredSource { registration, watermark: 0, guaranteed_time: 0, is_running: true, has_closed: false };
-        Self { sources: vec![source], ..Self::default() }
+        Self { sources: vec![source], ..Self::with_unknown_locators() }
+    }
+
+    /// Returns the table of a robot without a file, as after a run of an earlier release without stored sources.
+    pub fn with_unknown_locators() -> Self {
+        Self { locators: Locators::create_unknown(), ..Self::default() }
     }
 
     pub fn has_running_source(&self) -> bool {
@@ -268,6 +273,7 @@ impl SourceTable {
             Self { required_names, closed_inputs: stored.closed_inputs, is_list_changed: true, ..Self::default() };
         (table.revision, table.signed_watermark, table.locators) =
             (is_outdated.into(), signed_watermark, stored.locators);
+        table.locators.start_run(restart == Restart::Reboot, now);
         if restart == Restart::Reboot {
             table.closed_inputs.values_mut().for_each(|time| *time = input_start_time.max(CLOCK_START_TIME));
         } else {
@@ -320,7 +326,7 @@ impl SourceTable {
         self.last_id += 1;
         // Unrelated streams have the name of one interpreter.
         if registration.description.kind != "stream" {
-            self.locators.add_source(SourceId(self.last_id), &registration.description.name);
+            self.locators.add_source(SourceId(self.last_id), &registration);
         }
         let source = Source {
             registration,
@@ -499,8 +505,7 @@ impl SourceTable {
         };
         let (name, role) = (source.get_name().to_owned(), source.registration.role);
         source.has_closed = is_announced;
-        // A stream that sends one event and ends is usual, and has no other way to end.
-        if !is_announced && source.registration.description.kind != "stream" {
+        if !is_announced {
             self.locators.end_source(id, Some(now));
         }
         match source.state {
@@ -641,13 +646,23 @@ impl SourceTable {
 
     pub fn set_single_source(&mut self) {
         self.has_single_source = true;
+        self.remove_unknown_locators();
+    }
+
+    /// See [`Locators::remove_unknown`].
+    pub fn remove_unknown_locators(&mut self) {
+        self.locators.remove_unknown();
     }
 
     /// Notes that `field` is now that of the source `id`. With `None`, no source's end concerns it.
     pub fn set_locator(&mut self, field: LocationField, id: Option<SourceId>) {
         let source =
-            id.filter(|_| !self.has_single_source).and_then(|id| Some((id, self.sources.get(&id)?.get_name())));
-        self.locators.set_locator(field, source);
+            id.filter(|_| !self.has_single_source).and_then(|id| Some((id, &self.sources.get(&id)?.registration)));
+        let is_name_shared = |name: &str| {
+            let mut others = self.sources.iter().filter(|(other_id, _)| Some(**other_id) != id);
+            others.any(|(_, other)| other.get_name() == name && !matches!(other.state, State::Ended { .. }))
+        };
+        self.locators.set_locator(field, source, is_name_shared);
     }
 
     /// See [`Locators::take_ended_locator`].

@@ -113,3 +113,93 @@ async fn locator_of_an_earlier_run_does_not_end_a_later_location() {
     machine.run_for(SECOND, &mut []).await;
     assert_eq!(list_zones(&machine), ["dock"]);
 }
+
+/// Returns a machine with two clients of one name. The second has reported the zone `aisle`.
+async fn start_with_shared_name() -> (Machine, Client, Client) {
+    let mut machine = Machine::start();
+    let [mut safety, mut locator] = ["python3"; 2].map(|name| machine.connect_client(name, SourceRole::Producer));
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    send_event(&mut locator, &Event { zone: Some("aisle"), ..create_event("locate") }).unwrap();
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    (machine, safety, locator)
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_of_the_same_name_does_not_continue_a_location_after_a_restart() {
+    for is_reboot in [false, true] {
+        let (mut machine, mut safety, locator) = start_with_shared_name().await;
+        drop(locator);
+        machine.run_for(SECOND, &mut [&mut safety]).await;
+        if is_reboot {
+            close_client(&mut machine, safety).await;
+            machine.stop_agent().await;
+            machine.reboot();
+            machine.start_agent();
+            safety = machine.connect_client("python3", SourceRole::Producer);
+        } else {
+            machine.stop_agent().await;
+            machine.start_agent();
+        }
+        machine.run_for(SECOND, &mut [&mut safety]).await;
+        send_event(&mut safety, &create_event("collision")).unwrap();
+        machine.run_for(SECOND, &mut [&mut safety]).await;
+        assert_eq!(list_zones(&machine), ["aisle", ""], "is_reboot={is_reboot}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn location_outlasts_a_restart_and_the_end_of_another_source_of_the_same_name() {
+    let (mut machine, mut safety, mut locator) = start_with_shared_name().await;
+    machine.stop_agent().await;
+    machine.start_agent();
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    drop(safety);
+    machine.run_for(8 * SECOND, &mut [&mut locator]).await;
+    assert_eq!(list_zones(&machine), ["aisle"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn location_of_a_failed_source_ends_on_an_idle_robot_after_a_restart_of_the_agent() {
+    let (mut machine, mut safety, locator) = start_with_locator(Some("aisle")).await;
+    drop(locator);
+    machine.run_for(SECOND, &mut [&mut safety]).await;
+    machine.stop_agent().await;
+    machine.start_agent();
+    machine.run_for(8 * SECOND, &mut [&mut safety]).await;
+    assert_eq!(list_zones(&machine), ["aisle", ""]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn location_that_an_earlier_release_has_recorded_ends_after_an_upgrade() {
+    for (zone, expected) in [(Some("aisle"), &["aisle", ""][..]), (None, &["", "cbb.unlocated", ""])] {
+        let (mut machine, safety, locator) = start_with_locator(zone).await;
+        drop((safety, locator));
+        machine.run_for(SECOND, &mut []).await;
+        machine.stop_agent().await;
+        // An earlier release writes neither copy if it has no source to store.
+        for name in ["sources.json", "spool/sources.copy"] {
+            machine.platform.file_system.remove_file(&std::path::Path::new(DIRECTORY).join(name)).unwrap();
+        }
+        machine.start_agent();
+        machine.run_for(8 * SECOND, &mut []).await;
+        assert_eq!(list_zones(&machine), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_robot_keeps_only_the_location_of_a_stream_that_has_announced_its_exit() {
+    for (is_closed, expected) in [(false, &["aisle", ""][..]), (true, &["aisle"])] {
+        let mut machine = Machine::start();
+        let mut stream = machine.connect_stream();
+        send_event(&mut stream, &Event { zone: Some("aisle"), ..create_event("locate") }).unwrap();
+        machine.run_for(SECOND, &mut [&mut stream]).await;
+        if is_closed {
+            close_client(&mut machine, stream).await
+        } else {
+            drop(stream)
+        }
+        machine.run_for(8 * SECOND, &mut []).await;
+        assert_eq!(list_zones(&machine), expected);
+        assert_eq!(count_entries(&machine, "cbb.overflow"), 0);
+    }
+}

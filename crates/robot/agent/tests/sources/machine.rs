@@ -215,6 +215,12 @@ impl Machine {
         ClientConnection::connect(transport, self.clock.clone(), Some(registration)).unwrap()
     }
 
+    /// Connects a client that registers no source.
+    pub fn connect_stream(&self) -> Client {
+        let transport = MemoryTransport { listener: self.listener.clone(), stream: SharedStream::default() };
+        ClientConnection::connect(transport, self.clock.clone(), None).unwrap()
+    }
+
     /// Returns the oldest stream that the agent has not accepted, for a test that plays the agent.
     pub fn take_stream(&self) -> SharedStream {
         self.listener.lock().as_mut().unwrap().remove(0)

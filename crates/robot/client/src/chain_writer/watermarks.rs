@@ -46,6 +46,10 @@ impl ChainWriter {
         let (start_time, watermark) = (self.head.monotonic_time, previous_watermark.unwrap_or(0));
         self.sources =
             SourceTable::restore(state.table, restart, required_names, watermark, input_start_time, start_time);
+        // Boot 0 only creates the chain, so it has no location.
+        if self.boot.number <= 1 {
+            self.sources.remove_unknown_locators();
+        }
         if restart == Restart::Unclean {
             self.sources.add_lost_span(previous_watermark.unwrap_or(input_start_time), start_time);
         }
