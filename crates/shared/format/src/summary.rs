@@ -14,6 +14,13 @@ impl NameHash {
     pub fn new(name: &str) -> Self {
         Self((xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32).to_le_bytes())
     }
+
+    /// Returns [`Self::new`] of `name` and a second, independent digest. For a search that skips the blocks whose digests
+    /// it has all seen: it then misses a name only if both of its digests collide.
+    pub(crate) fn create_pair(name: &str) -> [Self; 2] {
+        let digest = xxhash_rust::xxh3::xxh3_64(name.as_bytes());
+        [digest as u32, (digest >> 32) as u32].map(|half| Self(half.to_le_bytes()))
+    }
 }
 
 /// Sorted and without duplicates.

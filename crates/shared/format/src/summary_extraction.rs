@@ -47,9 +47,8 @@ impl Summary {
             summary.flags.insert_if(header.flags.deferred, SummaryFlags::DEFERRED);
             if header.flags.retained {
                 let entry = decoded.get_entry(index);
-                let hash =
-                    NameHash::new(&[entry.event_type, crate::OriginalTimes::split_source(entry.source).0].join("\0"));
-                insert_names(&mut summary.retained_types, [hash].into_iter());
+                let key = [entry.event_type, crate::OriginalTimes::split_source(entry.source).0].join("\0");
+                insert_names(&mut summary.retained_types, NameHash::create_pair(&key).into_iter());
             }
             summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));
         }

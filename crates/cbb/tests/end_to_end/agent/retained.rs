@@ -161,3 +161,24 @@ async fn names_retained_values_that_an_exited_client_can_have_replaced() {
     .await;
     stop_socket_agent(agent).await;
 }
+
+#[tokio::test]
+async fn lists_two_retained_types_with_the_same_digest_as_context() {
+    const TYPES: [&str; 2] = ["pallet-17153.position", "pallet-210952.position"];
+    let digests = TYPES.map(|event_type| cbb_format::NameHash::new(&format!("{event_type}\0wms")));
+    assert_eq!(digests[0], digests[1]);
+    let cluster = start_cluster_with_cart().await;
+    for event_type in TYPES {
+        let retained = json!({"type": event_type, "retained": true, "source": "wms"});
+        crate::investigation::record_with(&cluster, "cart", "", &[retained]).await;
+        // A query reads the records near its window and near a retained entry for other reasons.
+        for _ in 0..3 {
+            crate::investigation::record_with(&cluster, "cart", "", &vec![json!({"type": "tick"}); 3000]).await;
+            crate::investigation::wait_for_event_age(&cluster, "--type tick", 1).await;
+        }
+    }
+    let selection = crate::investigation::close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let mut events = run_query(&cluster, &selection).await["events"].take();
+    events.as_array_mut().unwrap().retain(|event| event["retained"] == true);
+    assert_eq!(list_field(&events, "type"), TYPES);
+}
