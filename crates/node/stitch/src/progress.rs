@@ -92,6 +92,10 @@ impl Source {
         self.remove_pending(sequence);
     }
 
+    pub(crate) fn count_pending(&self) -> u64 {
+        self.pending_counts.values().map(|count| u64::from(*count)).sum()
+    }
+
     pub(crate) fn has_pending(&self) -> bool {
         !self.pending_counts.is_empty()
     }

@@ -1,10 +1,11 @@
 //! The stitcher's handle, its shared state, and its checkpoints.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use cbb_consensus::Control;
-use cbb_format::{SequenceSet, StreamKey};
+use cbb_format::{SequenceSet, ShardId, StreamKey};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
@@ -90,6 +91,17 @@ impl Stitcher {
     pub async fn shutdown(&self) {
         self.tasks.stop();
         let _ = self.shared.save_checkpoint().await;
+    }
+
+    /// Returns the number of pending citations of each shard's robots. Two nodes without a link can both be a shard's primary.
+    pub fn count_pending_by_shard(&self) -> BTreeMap<ShardId, u64> {
+        let (state, mut counts) = (self.shared.control.get_state(), BTreeMap::new());
+        for source in self.shared.progress.lock().sources.iter().filter(|source| source.has_pending()) {
+            if let Some(robot) = state.robots.get(source.stream.robot) {
+                *counts.entry(robot.shard).or_default() += source.count_pending();
+            }
+        }
+        counts
     }
 
     /// Returns the counters and the work that is left.

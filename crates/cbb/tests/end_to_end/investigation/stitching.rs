@@ -190,3 +190,22 @@ async fn checks_the_citations_of_a_robot_whose_key_is_revoked() {
     wait_for_pending(&cluster, 0).await;
     assert_eq!(list_mismatches().await, [receipts[1]["sequence"].clone()]);
 }
+
+#[tokio::test]
+async fn status_counts_a_pending_citation_once_while_its_shard_has_two_primaries() {
+    let cluster = start_with_robots(crate::node_faults::FAULT_SETTING, &["cart", "door"]).await;
+    let targets = record_with(&cluster, "door", "--offline", &[json!({"type": "open"})]).await;
+    record_event(&cluster, "cart", json!({"type": "react", "citations": [targets[0]["token"]]})).await;
+    wait_for_pending(&cluster, 1).await;
+    let names = cluster.run("placement --format json").await.parse_json()["shards"][0]["replicas"].take();
+    let indexes =
+        [0, 1, 2].map(|rank| (0..3).find(|index| names[rank] == cbb_cluster::format_node_name(*index)).unwrap());
+    crate::node_faults::cut_links(&cluster, indexes[0], &indexes[1..2]);
+    let client = cluster.nodes.client().with_single_endpoint(indexes[2]);
+    let find_status = async || {
+        let status: Value = client.get_json(cbb_api::status::CLUSTER_STATUS_PATH).await.ok()?;
+        let primaries = status["nodes"].as_array()?.iter().filter(|node| node["details"]["pending_citations"] == 1);
+        (primaries.count() == 2).then_some(status)
+    };
+    assert_eq!(wait_until("two nodes have the citation", find_status).await["pending_citations"], 1);
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, NodeStatus, SiteStatus};
 use cbb_control_state::{ControlState, Site};
 use cbb_evidence::SiteScope;
-use cbb_format::{NANOSECONDS_PER_SECOND, RobotId, SiteId};
+use cbb_format::{NANOSECONDS_PER_SECOND, RobotId, ShardId, SiteId};
 use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,18 @@ struct GetStatus;
 impl Rpc for GetStatus {
     const METHOD: &'static str = "status.get";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    /// The node's status, its connected robots and its problems that concern one site, or `None` while it stops.
-    type Response = Option<(NodeStatus, (Vec<(RobotId, UploadStatus)>, Vec<(SiteId, String)>))>;
+    /// `None` while the node stops.
+    type Response = Option<(NodeStatus, NodeLists)>;
+}
+
+/// The parts of a node's status that are merged with those of the other nodes.
+#[derive(Default, Serialize, Deserialize)]
+struct NodeLists {
+    /// The connected robots.
+    robots: Vec<(RobotId, UploadStatus)>,
+    /// The problems that concern one site.
+    site_problems: Vec<(SiteId, String)>,
+    pending_citations: BTreeMap<ShardId, u64>,
 }
 
 pub(super) fn register_handler(node: &Arc<Node>) {
@@ -45,7 +55,9 @@ pub(super) fn register_handler(node: &Arc<Node>) {
             let node = node?;
             let missing_copies = Some(count_missing_copies(&node).await);
             let robots = node.samples.robot_progress.sample_uploads(&node.replica, &node.store);
-            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, (robots, list_hold_problems(&node))))
+            let pending_citations = node.stitcher.count_pending_by_shard();
+            let lists = NodeLists { robots, site_problems: list_hold_problems(&node), pending_citations };
+            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, lists))
         }
     });
 }
@@ -156,10 +168,13 @@ pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterSt
     let state = node.control.get_state();
     let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &GetStatus, STATUS_TIMEOUT));
     let mut uploads = BTreeMap::<RobotId, UploadStatus>::new();
-    let (mut nodes, mut hold_problems) = (Vec::new(), Vec::new());
+    let (mut nodes, mut hold_problems, mut pending_counts) = (Vec::new(), Vec::new(), BTreeMap::<ShardId, u64>::new());
     for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
         let (details, lists) = response.ok().flatten().unzip();
-        let (robots, site_problems) = lists.unwrap_or_default();
+        let NodeLists { robots, site_problems, pending_citations } = lists.unwrap_or_default();
+        for (shard, count) in pending_citations {
+            pending_counts.entry(shard).and_modify(|known| *known = count.max(*known)).or_insert(count);
+        }
         let is_visible = |id: SiteId| state.sites.get(id).is_some_and(|site| scope.contains(&site.name));
         hold_problems.extend(site_problems.into_iter().filter(|(site, _)| is_visible(*site)).map(|(_, text)| text));
         for (robot, upload) in robots {
@@ -192,7 +207,7 @@ pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterSt
             event_count: missing_copies().map(|missing| missing.event_count).sum(),
         },
         backlog_remaining_seconds: (backlog_bytes > 0.0 && backlog_rate > 0.0).then(|| backlog_bytes / backlog_rate),
-        pending_citations: details().map(|details| details.pending_citations).sum(),
+        pending_citations: pending_counts.values().sum(),
         findings: count_findings(&state, scope),
         checkpoint_age_seconds: checkpoint_time
             .map(|time| node.get_wall_time().saturating_sub(time).max(0) as f64 / NANOSECONDS_PER_SECOND as f64),
