@@ -113,6 +113,10 @@ impl Witness {
                 Refusal::OldSizeTooLarge { .. } | Refusal::WrongOldSize { .. } => {
                     return Err(refusal.into());
                 }
+                // Every tree extends itself and the empty one, so only the caller's proof is wrong.
+                Refusal::Inconsistent { size, cosigned_size, .. } if cosigned_size == size || cosigned_size == 0 => {
+                    return Err(refusal.into());
+                }
                 Refusal::Rewritten { .. } => ReportKind::Rewritten,
                 Refusal::Inconsistent { .. } => ReportKind::Inconsistent,
                 Refusal::RolledBack { .. } => ReportKind::RolledBack,

@@ -113,6 +113,18 @@ async fn refuses_bad_requests_without_a_report() {
 }
 
 #[tokio::test]
+async fn refuses_a_superfluous_proof_without_a_report() {
+    let directory = TempDir::new().unwrap();
+    let post = start_witness(directory.path()).await;
+    for old_size in [0, 3] {
+        let request = AddCheckpoint { proof: vec![[0; 32]], ..build_body(old_size, "abc").parse().unwrap() };
+        assert_eq!(post(request.to_string()).await.0, 422);
+        assert_eq!(list_report_kinds(directory.path()), []);
+        assert_eq!(post(build_body(old_size, "abc")).await.0, 200);
+    }
+}
+
+#[tokio::test]
 async fn serves_its_latest_checkpoint_to_monitors() {
     let (directory, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (prefix, witness) =
