@@ -7,8 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_control_state::{
-    Command, CommandError, FindingRecord, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus,
-    validate_name,
+    Command, CommandError, FindingRecord, ImportCommand, MAX_NOTE_BYTES, NodeStatus, get_finding_quota, validate_name,
 };
 use cbb_format::{Finding, FindingId, FindingKind, NodeId, RobotId};
 use futures::future::join_all;
@@ -77,7 +76,7 @@ impl Outbox {
     }
 
     fn has_capacity_for(&self, finding: &Finding) -> bool {
-        let quota = if self.findings.len() < PENDING_FINDING_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 };
+        let quota = get_finding_quota(finding.kind, self.findings.len() >= PENDING_FINDING_SOFT_LIMIT);
         self.finding_counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < quota)
     }
 }
@@ -245,7 +244,10 @@ impl OutboxService {
             }
             pending.extend(findings.into_iter().map(|finding| {
                 let removal = OutboxRecord::RemoveFinding(finding.get_report_id());
-                (Command::ReportFinding(Box::new(finding)), removal)
+                match state.findings.exceeds_soft_limit(&finding) && state.findings.has_capacity_for(&finding) {
+                    true => (Command::Import(ImportCommand::AddFinding(Box::new(finding))), removal),
+                    false => (Command::ReportFinding(Box::new(finding)), removal),
+                }
             }));
             if !self.liveness.has_leader() {
                 self.replicate_findings().await;
@@ -261,8 +263,12 @@ impl OutboxService {
             for ((command, removal), result) in pending.into_iter().zip(results) {
                 // Other pending findings can have used up the quota.
                 if let (Command::ReportFinding(finding), Ok(_)) = (&command, &result)
-                    && !self.member.get_state().findings.contains(finding)
+                    && let findings = &self.member.get_state().findings
+                    && !findings.contains(finding)
                 {
+                    if findings.exceeds_soft_limit(finding) && findings.has_capacity_for(finding) {
+                        continue;
+                    }
                     self.member.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
                 }
                 if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {

@@ -16,8 +16,15 @@ pub const MAX_NOTE_BYTES: usize = 16 << 10;
 pub const MAX_ANNOTATIONS_PER_FINDING: usize = 256;
 /// The most findings of one kind about one robot, or about no robot.
 pub const MAX_FINDINGS_PER_ROBOT_AND_KIND: u64 = 1024;
-/// From this total on, only the first finding of each robot and kind is recorded.
+/// From this total on, only the first finding of each robot and kind is recorded, except as [`get_finding_quota`] says.
 pub const FINDING_COUNT_SOFT_LIMIT: usize = 200_000;
+
+/// Returns the most findings of `kind` about one robot, in a table that `is_full` or not. A full table still takes the
+/// kinds that give a missing span its reason, so that other robots' findings change no answer.
+pub fn get_finding_quota(kind: FindingKind, is_full: bool) -> u64 {
+    let decides_span = matches!(kind, FindingKind::Gap | FindingKind::RecorderLoss);
+    if is_full && !decides_span { 1 } else { MAX_FINDINGS_PER_ROBOT_AND_KIND }
+}
 
 /// A person's note on a finding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,24 +115,35 @@ impl Findings {
         self.get(&report.get_id()).is_some_and(|record| record.finding.revise(report).is_none())
     }
 
-    /// Whether the quota admits another finding with the robot and kind of `finding`.
+    /// Whether another finding with the robot and kind of `finding` is to be recorded.
     pub fn has_capacity_for(&self, finding: &Finding) -> bool {
-        self.counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < self.get_quota())
+        self.count_similar(finding) < get_finding_quota(finding.kind, self.is_full())
+    }
+
+    /// Whether the soft limit makes [`crate::Command::ReportFinding`] omit `finding`. That released command applies the
+    /// limit to every kind.
+    pub fn exceeds_soft_limit(&self, finding: &Finding) -> bool {
+        self.is_full() && self.count_similar(finding) > 0
     }
 
     /// Returns each kind of which no further finding about `robot` is recorded, with its count.
     pub fn list_kinds_at_limit(&self, robot: Option<RobotId>) -> impl Iterator<Item = (FindingKind, u64)> {
         let counts = self.counts.range((robot, FindingKind::Fork)..).take_while(move |(key, _)| key.0 == robot);
-        counts.filter(|(_, count)| **count >= self.get_quota()).map(|(key, count)| (key.1, *count))
+        let counts = counts.map(|(key, count)| (key.1, *count));
+        counts.filter(|(kind, count)| *count >= get_finding_quota(*kind, self.is_full()))
     }
 
-    fn get_quota(&self) -> u64 {
-        if self.len() < FINDING_COUNT_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 }
+    fn count_similar(&self, finding: &Finding) -> u64 {
+        self.counts.get(&(finding.robot, finding.kind)).copied().unwrap_or(0)
+    }
+
+    fn is_full(&self) -> bool {
+        self.len() >= FINDING_COUNT_SOFT_LIMIT
     }
 
     /// Records `finding` or the revision that it causes, unless it is known or over the quota.
     pub(crate) fn insert(&mut self, finding: Finding, version: u64) -> Result<(), CommandError> {
-        self.insert_if(self.has_capacity_for(&finding), finding, version)
+        self.insert_if(self.has_capacity_for(&finding) && !self.exceeds_soft_limit(&finding), finding, version)
     }
 
     /// As [`Self::insert`], also over the quota.

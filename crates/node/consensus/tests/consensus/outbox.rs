@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use cbb_control_state::MAX_FINDINGS_PER_ROBOT_AND_KIND;
+use cbb_control_state::{Command, FINDING_COUNT_SOFT_LIMIT, MAX_FINDINGS_PER_ROBOT_AND_KIND};
 use cbb_format::{Finding, FindingKind, NodeId, RobotId, SequenceRange};
 
 use crate::cluster::*;
@@ -124,4 +124,26 @@ async fn finding_survives_a_reporter_that_is_destroyed_before_its_proposal() {
         sleep_seconds(15).await;
         assert_eq!(cluster.assert_convergence().await.findings.len(), 1, "role_index={role_index}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_table_of_findings_still_records_each_gap() {
+    let cluster = Cluster::start(1, 2).await;
+    let control = cluster.get_control(1);
+    for robot in 100..100 + (FINDING_COUNT_SOFT_LIMIT / 1000) as u32 {
+        let findings = (0..1000).map(|discriminator| build_finding(FindingKind::InvalidSegment, robot, discriminator));
+        let commands = findings.map(|finding| Command::ReportFinding(Box::new(finding)));
+        control.propose(Command::Atomic(commands.collect())).await.unwrap();
+    }
+    for (kind, expected_count) in [(FindingKind::Gap, 3), (FindingKind::InvalidSegment, 1)] {
+        for discriminator in 0..3 {
+            control.report_finding(build_finding(kind, 7, discriminator)).await.unwrap();
+        }
+        sleep_seconds(2).await;
+        let state = control.get_state();
+        let findings = state.findings.iter_robot(RobotId(7)).filter(|record| record.finding.kind == kind);
+        assert_eq!(findings.count(), expected_count, "{kind:?}");
+    }
+    let limits = Vec::from_iter(control.get_state().findings.list_kinds_at_limit(Some(RobotId(7))));
+    assert_eq!(limits, [(FindingKind::InvalidSegment, 1)]);
 }
