@@ -37,4 +37,14 @@ overflow of an instant.
 **Cost.** Such an event is listed in the window of its entry, and the window of its stamp is incomplete without it. The old declaration, with a `watermark_violation`, remains for an event that is really in covered time. It also remains if the span is
 forgotten, and for the drop report of a client in another time namespace, which states only an age.
 
+**A lower bound for such an event.** Without one, neither a query nor an erasure of its true window selects it. No option within the released formats works:
+
+| Option | Why not |
+|---|---|
+| Declare a loss from the event's time | Each `cbb.loss` entry is incomplete until its own time, so it withdraws final coverage |
+| Let the event reach back to the earlier declaration | That can be in another segment or boot, so the interval would depend on what an answer has loaded. It also changes what released bundles state |
+| Erase each event without a lower bound that follows an `overflow` in the window | It would erase events of other windows, such as redelivered ones, and an erasure cannot be undone |
+
+A fix needs a new entry type that states a bound and declares no loss, with its index, a bundle version and both verifiers. `known_issue_late_event_of_an_ended_loss_has_a_lower_bound` shows the bug.
+
 **Result.** Seeds 0 to 439 pass without the excuses.

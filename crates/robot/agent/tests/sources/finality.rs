@@ -253,6 +253,33 @@ async fn backlog_of_a_frozen_producer_leaves_later_coverage_final() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the event has no lower bound")]
+async fn known_issue_late_event_of_an_ended_loss_has_a_lower_bound() {
+    let (mut machine, mut client) = start_with_producer().await;
+    machine.stop_agent().await;
+    let event_time = machine.get_time();
+    send_event(&mut client, &create_event("brake")).unwrap();
+    machine.run_for(SECOND, &mut []).await;
+    machine.start_agent();
+    machine.run_for(10 * SECOND, &mut []).await;
+    let time = machine.get_time();
+    assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Covered);
+    machine.run_for(2 * SECOND, &mut [&mut client]).await;
+    assert!(!is_declared(&machine, time), "final coverage is withdrawn");
+
+    // A reader takes the bound from the last loss before the event in its segment, if that loss names a source.
+    let entries = machine.list_sealed_entries();
+    let index = entries.iter().position(|entry| entry.event_type == "brake").unwrap();
+    let segment = entries[..index].iter().filter(|entry| entry.segment_index == entries[index].segment_index);
+    let last_loss = segment.rev().find_map(|entry| match entry.system_event {
+        Some(SystemEvent::Loss { first_monotonic_time, .. }) => Some((first_monotonic_time, &entry.source)),
+        _ => None,
+    });
+    let has_bound = last_loss.is_some_and(|(start_time, source)| start_time <= event_time && !source.is_empty());
+    assert!(has_bound, "the event has no lower bound");
+}
+
+#[tokio::test(start_paused = true)]
 async fn event_or_report_that_reaches_beyond_an_ended_loss_is_a_violation() {
     for mut request in [json!({"type": "brake"}), json!({"command": "report_dropped_events", "event_count": 1})] {
         let (mut machine, _frozen_client) = start_with_producer().await;
