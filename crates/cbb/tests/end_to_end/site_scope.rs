@@ -242,6 +242,20 @@ async fn user_of_one_site_reads_all_of_its_events_and_the_headers_that_they_cite
 }
 
 #[tokio::test]
+async fn cited_header_of_another_site_names_no_robot_of_its_causes() {
+    let sites = TwoSites::start().await;
+    let selection = json!({"selection": sites.selection});
+    let (_, bundle) = sites.send_request(Method::POST, "/v1/export", &selection).await;
+    for text in [
+        sites.post_json("/v1/explain", json!({"event": sites.references[1]})).await.to_string(),
+        sites.post_json("/v1/query", selection).await.to_string(),
+        sites.describe_bundle(bundle),
+    ] {
+        assert!(text.contains("lift") && !text.contains("crane"), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn findings_and_audit_entries_belong_to_the_site_of_their_time() {
     let TwoSites { cluster, references, .. } = &TwoSites::start().await;
     cluster.run("token create remote --role administrator --site depot --output depot.toml").await.assert_success();

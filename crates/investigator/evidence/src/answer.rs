@@ -39,6 +39,8 @@ pub struct Answer {
     pub(crate) withheld: Vec<EventId>,
     /// The entries whose header is outside it too, sorted.
     pub(crate) hidden: Vec<EventId>,
+    /// The sorted names of the robots that were never in that scope, and that no entry in it cites.
+    pub(crate) hidden_robots: Vec<String>,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -94,6 +96,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
         payloads,
         withheld: Vec::new(),
         hidden: Vec::new(),
+        hidden_robots: Vec::new(),
     };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);

@@ -329,6 +329,10 @@ impl<'a> Event<'a> {
             if !is_absence_known && !matches!(resolved.status, CitationStatus::Resolved | CitationStatus::Expired) {
                 resolved.status = CitationStatus::Unchecked;
             }
+            // A header of another site must not name its own causes.
+            let is_hidden =
+                |name: &&str| answer.hidden_robots.binary_search_by(|other| other.as_str().cmp(name)).is_ok();
+            resolved.robot = resolved.robot.filter(|name| !is_hidden(name));
             resolved
         })
     }

@@ -126,16 +126,24 @@ impl SiteScope {
             return;
         }
         let citing = (0..is_outside.len()).flat_map(list_events).filter(is_readable);
-        let cited = citing.flat_map(|event| event.citations()).filter_map(|citation| citation.target);
+        let (mut cited_robots, citations) = (BTreeSet::new(), citing.flat_map(|event| event.citations()));
+        let cited = citations.filter_map(|citation| {
+            cited_robots.extend(citation.robot);
+            citation.target
+        });
         let cited: BTreeSet<EventId> = cited.chain(answer.listings.streamed.loaded.iter().map(|(id, _)| *id)).collect();
         let withheld = outside.iter().filter(|event| is_redactable_type(event.event_type())).map(Event::id).collect();
         let hidden = Vec::from_iter(outside.iter().map(Event::id).filter(|id| !cited.contains(id)));
+        let records = answer.robots.iter().map(|robot| &robot.record);
+        let foreign_names =
+            records.filter(|record| !self.overlaps(record, Interval::UNBOUNDED)).map(|record| &record.name);
+        let hidden_robots = foreign_names.filter(|name| !cited_robots.contains(name.as_str())).cloned().collect();
 
         for &id in &hidden {
             answer.listings.set(id, Listing::Omitted);
         }
         answer.remove_omitted_events();
-        (answer.withheld, answer.hidden) = (withheld, hidden);
+        (answer.withheld, answer.hidden, answer.hidden_robots) = (withheld, hidden, hidden_robots);
         // A segment would disclose the headers of its other entries.
         let mut is_excerpted = answer.choose_excerpted_robots();
         for (index, robot) in answer.robots.iter().enumerate() {
