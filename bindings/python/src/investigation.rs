@@ -79,8 +79,20 @@ pub fn verify_bundle(python: Python<'_>, bundle: &[u8], trust_root: &[u8]) -> Py
 /// A client of one cluster.
 #[pyclass(frozen, module = "cbb._native")]
 pub struct Connection {
+    config: ClientConfig,
+    /// The process that owns the sockets of `client` and the threads of `runtime`.
+    process_id: u32,
     client: Client,
     runtime: Arc<Runtime>,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        // In the child of a `fork`, the runtime would wait for threads that do not exist.
+        if self.process_id != std::process::id() {
+            std::mem::forget((self.client.clone(), self.runtime.clone()));
+        }
+    }
 }
 
 fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
@@ -88,6 +100,20 @@ fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
 }
 
 impl Connection {
+    fn from_config(config: ClientConfig) -> PyResult<Self> {
+        let client = Client::new(&config).map_err(create_input_error)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(create_error)?;
+        Ok(Self { config, process_id: std::process::id(), client, runtime: runtime.into() })
+    }
+
+    /// Calls `operation` with this connection, or with a new one in the child of a `fork`.
+    fn run_in_own_process<T>(&self, operation: impl FnOnce(&Self) -> PyResult<T>) -> PyResult<T> {
+        match self.process_id == std::process::id() {
+            true => operation(self),
+            false => operation(&Self::from_config(self.config.clone())?),
+        }
+    }
+
     /// Returns the warnings of the written bundle.
     fn write_bundle(&self, request: &ExportRequest, path: &Path) -> PyResult<Vec<Warning>> {
         let describe_error = |error| format!("cannot write {}: {error}", path.display());
@@ -110,14 +136,12 @@ impl Connection {
 impl Connection {
     #[new]
     fn new(config_path: PathBuf) -> PyResult<Self> {
-        let client =
-            ClientConfig::load(&config_path).and_then(|config| Client::new(&config)).map_err(create_input_error)?;
-        Ok(Self { client, runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?.into() })
+        Self::from_config(ClientConfig::load(&config_path).map_err(create_input_error)?)
     }
 
     fn export_bundle(&self, python: Python<'_>, selection_json: &str, path: PathBuf) -> PyResult<()> {
         let request = ExportRequest::new(parse_selection(selection_json)?);
-        let mut warnings = python.detach(|| self.write_bundle(&request, &path))?;
+        let mut warnings = python.detach(|| self.run_in_own_process(|own| own.write_bundle(&request, &path)))?;
         let defect = warnings.extract_if(.., |warning| warning.kind == WarningKind::BundleUnverifiable).last();
         issue_warnings(python, &warnings)?;
         defect.map_or(Ok(()), |warning| Err(VerificationError::new_err(warning.message)))
@@ -125,13 +149,14 @@ impl Connection {
 
     fn start_scan(&self, python: Python<'_>, request_json: &str, requires_completeness: bool) -> PyResult<Scan> {
         let request = serde_json::from_str(request_json).map_err(create_input_error)?;
-        python.detach(|| Scan::start(self.client.clone(), self.runtime.clone(), request, requires_completeness))
+        let start = |own: &Self| Scan::start(own.client.clone(), own.runtime.clone(), request, requires_completeness);
+        python.detach(|| self.run_in_own_process(start))
     }
 
     fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {
         let selection = parse_selection(selection_json)?;
-        let answer = python.detach(|| self.runtime.block_on(cbb_retrieval::fetch_answer(&self.client, selection)));
-        let answer = answer.map_err(convert_error)?;
+        let fetch = |own: &Self| Ok(own.runtime.block_on(cbb_retrieval::fetch_answer(&own.client, selection)));
+        let answer = python.detach(|| self.run_in_own_process(fetch))?.map_err(convert_error)?;
         issue_warnings(python, &answer.get_summary().warnings)?;
         python.detach(move || Evaluation::new(&answer))
     }

@@ -1,6 +1,8 @@
 """`Client.export_bundle` follows the rules of `cbb export`."""
 
 import dataclasses
+import multiprocessing
+from pathlib import Path
 
 import pytest
 from conftest import Fleet, reserve_port, run_command
@@ -63,3 +65,31 @@ def test_query_issues_and_lists_the_warnings_of_the_command(fleet: Fleet) -> Non
     assert [warning["kind"] for warning in result.warnings] == ["robots_incomplete"]
     assert [str(warning.message) for warning in warnings] == [result.warnings[0]["message"]]
     assert (result.is_complete, warnings[0].filename) == (False, __file__)
+
+
+def test_verify_bundle_raises_an_error_of_the_package_for_a_missing_file(tmp_path: Path) -> None:
+    with pytest.raises(cbb.InvalidInputError, match=r"cannot read .*incident\.cbb"):
+        cbb.verify_bundle(tmp_path / "incident.cbb", tmp_path / "trust-root.json")
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_child_of_a_fork_queries_and_exports_after_its_parent(fleet: Fleet) -> None:
+    for name in ("fork-cart", "fork-lift"):
+        with cbb.Recorder.open(fleet.enroll_robot(name)) as recorder:
+            recorder.record("fork-probe")
+    client = cbb.Client()
+    selection = dataclasses.replace(fleet.create_selection(), types=["fork-probe"])
+
+    def run_queries() -> None:
+        for caller in (client, cbb.Client()):
+            assert caller.run_query(selection).summary["event_count"] == 2
+            caller.export_bundle(selection, fleet.directory / "fork.cbb")
+            cbb.verify_bundle(fleet.directory / "fork.cbb", fleet.trust_root)
+
+    run_queries()
+    child = multiprocessing.get_context("fork").Process(target=run_queries, daemon=True)
+    child.start()
+    child.join(timeout=60)
+    child.kill()
+    assert child.exitcode == 0
+    run_queries()

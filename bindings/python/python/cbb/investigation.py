@@ -180,5 +180,9 @@ def verify_bundle(
     bundle_path: str | os.PathLike[str], trust_root_path: str | os.PathLike[str]
 ) -> QueryResult:
     """Verify a bundle offline and return its events. Raises `VerificationError` if it fails."""
-    bundle, trust_root = Path(bundle_path).read_bytes(), Path(trust_root_path).read_bytes()
+    try:
+        bundle, trust_root = Path(bundle_path).read_bytes(), Path(trust_root_path).read_bytes()
+    except OSError as error:
+        message = f"cannot read {error.filename}: {error.strerror}"
+        raise _native.InvalidInputError(message) from error
     return QueryResult(_native.verify_bundle(bundle, trust_root))
