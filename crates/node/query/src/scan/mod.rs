@@ -11,6 +11,7 @@ mod coverage;
 mod deferred;
 mod irregularities;
 mod messages;
+mod observers;
 mod prefilter;
 mod ranges;
 mod reduction;

@@ -1,0 +1,13 @@
+# A query of a robot was silent about another robot's missing orders
+
+**Found by** an independent test on real processes, by a model.
+
+**Symptom.** A controller had recorded an order whose `subjects` named the selected robot, and had not uploaded it. The query lacked it without a warning, and listed it later.
+
+**Cause.** The result includes such events, but only the named robots had a coverage.
+
+**Fix.** Before the query, the node runs the search's coverage check for the site's other robots. The caution `observers_incomplete` names the incomplete ones. It is no `incomplete` warning, because any robot that is switched off would then fail every `--require-complete`. Checking only the robots that have used subjects before was rejected: the first order can be the missing one.
+
+**Cost.** A query or export with `--robot` starts one round trip later, and evaluates the end of each other robot whose index shows no unbroken run. A bundle lacks the warning, because its format has no field for it.
+
+**Test.** `query_of_a_robot_names_an_observer_that_has_not_uploaded`.
