@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use cbb_format::system::SystemEvent;
 use jiff::Timestamp;
-use serde_json::json;
 
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::ingest::raw_robot::{RawRobot, upload_ranges};
-use crate::investigation::{close_window, list_reasons, record_with, start_with_robots};
+use crate::investigation::list_reasons;
 use crate::robot_session::{run_query, select_since};
 
 #[tokio::test]
@@ -35,16 +34,4 @@ async fn known_issue_search_of_an_area_names_a_robot_without_watermarks_as_its_q
     assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["door not_sealed"]);
     let search = cluster.run(&format!("search {selection} --format json")).await.parse_json();
     assert_eq!(list_field(&search["possibly_incomplete"], "robot"), ["door"], "the search names fewer robots");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the search omits the event")]
-async fn known_issue_search_of_an_area_finds_an_event_without_its_own_pose() {
-    let (cluster, start) = (start_with_robots("", &["cart"]).await, Timestamp::now());
-    let locate = json!({"type": "locate", "pose": {"x": 5.0, "y": 5.0, "heading": 0.0}});
-    record_with(&cluster, "cart", "", &[locate.clone(), json!({"type": "collision"}), locate]).await;
-    let selection = format!("{} --near 5,5,1 --type collision", close_window(&cluster, start, &["cart"]).await);
-    assert_eq!(list_field(&run_query(&cluster, &selection).await["events"], "type"), ["collision"]);
-    let search = cluster.run(&format!("search {selection} --format json")).await.parse_json();
-    assert!(search["events"] != json!([]) || search["incomplete"] == true, "the search omits the event");
 }

@@ -250,6 +250,11 @@ impl EventRegion {
         self.contains_zone(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
     }
 
+    /// Returns whether a pose can be inside.
+    pub fn has_shape(&self) -> bool {
+        self.circle.is_some() || !self.polygons.is_empty()
+    }
+
     /// Returns whether an entry in the window with `zone` and `pose` makes its robot's presence `inside`.
     pub fn proves_presence(&self, zone: &str, pose: Option<Pose>) -> bool {
         let meets_line = |line| {
@@ -276,7 +281,8 @@ impl EventRegion {
         self.zones.contains(zone) || (self.is_normalized && self.zones.contains(&*normalize_zone_name(zone)))
     }
 
-    fn meets_box(&self, bounds: BoundingBox) -> bool {
+    /// Returns whether any point of `bounds` is inside.
+    pub fn meets_box(&self, bounds: BoundingBox) -> bool {
         can_box_meet(bounds, self.circle, self.polygons.iter())
     }
 }

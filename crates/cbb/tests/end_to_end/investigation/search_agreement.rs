@@ -304,3 +304,42 @@ async fn finds_a_late_event_in_each_part_of_its_interval() {
     let (from, to) = (before - jiff::SignedDuration::from_secs(9), before - jiff::SignedDuration::from_secs(8));
     assert_eq!(count_matches(&cluster, &format!("--site plant --from {from} --to {to} --type brake")).await, [0; 2]);
 }
+
+#[tokio::test]
+async fn search_of_an_area_finds_an_event_without_its_own_pose() {
+    let (cluster, start) = (start_with_robots("[archive]\ndirectory = '../..'\n", &["cart"]).await, Timestamp::now());
+    let locate = |x: f64| json!({"type": "locate", "pose": {"x": x, "y": 5.0, "heading": 0.0}});
+    let collide = |name: &str| json!({"type": "collision", "source": name});
+    let ticks = vec![json!({"type": "tick"}); 3000];
+    // The archive has a block for each run, so the poses of the last three matches are in other blocks.
+    for events in [
+        vec![locate(50.0), collide("far"), locate(60.0)],
+        vec![locate(5.0), collide("between"), locate(5.0), locate(70.0), collide("far"), locate(80.0)],
+        vec![collide("far")],
+        vec![locate(90.0)],
+        vec![collide("far"), locate(50.0)],
+        vec![collide("arriving")],
+        vec![locate(5.0)],
+        [&ticks[..], &[collide("parked")], &ticks].concat(),
+        vec![collide("leaving"), locate(50.0), collide("far")],
+        vec![locate(60.0), collide("far")],
+    ] {
+        record_with(&cluster, "cart", "", &events).await;
+    }
+    let selection = format!("{} --near 5,5,1", close_window(&cluster, start, &["cart"]).await);
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    let expected = ["between", "arriving", "parked", "leaving"];
+    for is_archived in [false, true] {
+        if is_archived {
+            cluster.run("archive run --all").await.assert_success();
+        }
+        for route in [&selection, &format!("{selection} {OFFLINE}")] {
+            let found = run_search(&cluster, &format!("{route} --type collision --require-complete")).await;
+            assert_eq!(list_field(&found["events"], "source"), expected, "{route}");
+            let found = run_search(&cluster, &format!("{route} --type collision --newest-first")).await;
+            assert!(list_field(&found["events"], "source").into_iter().rev().eq(expected), "{route}: {found}");
+            let count = run_search(&cluster, &format!("{route} --count")).await;
+            assert_eq!(count["total_count"], 2 * ticks.len() + expected.len() + 3, "{route}");
+        }
+    }
+}

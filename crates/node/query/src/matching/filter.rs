@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::QueryError;
 use crate::matching::field_condition::{FieldCondition, FieldState};
 use crate::matching::field_statistics::FieldStatistics;
+use crate::matching::pose_tracks::{PoseTracks, TrackPoint};
 
 /// The most fields that one search selects.
 const MAX_SELECTED_PATHS: usize = 256;
@@ -20,7 +21,7 @@ const MAX_SELECTED_PATHS: usize = 256;
 pub struct EventFilter {
     /// The event has one of these types.
     pub types: Vec<String>,
-    /// The event's own zone or pose is in each of these.
+    /// The event's zone or one of [`PoseTracks::find_poses`] is in each of these.
     pub regions: Vec<EventRegion>,
     /// The event is flagged as urgent.
     pub is_urgent: bool,
@@ -56,9 +57,10 @@ impl SiteFilter {
 }
 
 /// Returns the index of the first of `sites` in whose window `event` can have happened, and whose conditions on headers it meets.
-pub(crate) fn find_site(sites: &[SiteFilter], event: &Event<'_>) -> Option<usize> {
+pub(crate) fn find_site(sites: &[SiteFilter], event: &Event<'_>, poses: &PoseTracks) -> Option<usize> {
     sites.iter().position(|SiteFilter { name, window, filter, .. }| {
-        if !filter.matches_header(event.event_type(), event.zone().unwrap_or_default(), event.pose(), event.is_urgent())
+        if !filter.matches_kind(event.event_type(), event.is_urgent())
+            || !filter.matches_area(TrackPoint::from_event(event), poses)
         {
             return false;
         }
@@ -89,27 +91,49 @@ pub fn parse_selected_paths(texts: &[String]) -> Result<Vec<FieldPath>, QueryErr
 }
 
 impl EventFilter {
-    /// Whether the block that `summary` describes can hold a match.
+    /// Whether the block that `summary` describes can hold a match by its own zones and poses.
     pub(crate) fn can_match_block(&self, summary: &Summary) -> bool {
-        let has_any = |names: &[String], hashes: &[NameHash]| {
-            names.is_empty() || names.iter().any(|name| hashes.contains(&NameHash::new(name)))
-        };
-        (!self.is_urgent || summary.flags.intersects(SummaryFlags::URGENT))
-            && has_any(&self.types, &summary.types)
-            && self.regions.iter().all(|region| region.can_contain_events(summary))
+        self.can_match_kind(summary) && self.can_match_area(summary)
     }
 
-    /// Whether the conditions on the header hold.
+    /// Whether an entry of `summary` can meet [`Self::matches_kind`].
+    pub(crate) fn can_match_kind(&self, summary: &Summary) -> bool {
+        (!self.is_urgent || summary.flags.intersects(SummaryFlags::URGENT))
+            && (self.types.is_empty() || self.types.iter().any(|name| summary.types.contains(&NameHash::new(name))))
+    }
+
+    /// Whether the zones or the poses of `summary` can be in each region.
+    pub(crate) fn can_match_area(&self, summary: &Summary) -> bool {
+        self.regions.iter().all(|region| region.can_contain_events(summary))
+    }
+
+    /// Whether a pose can put an event in a region.
+    pub(crate) fn has_shape(&self) -> bool {
+        self.regions.iter().any(EventRegion::has_shape)
+    }
+
+    /// Whether the conditions on the header hold for an event's own zone and pose.
     pub fn matches_header(&self, event_type: &str, zone: &str, pose: Option<Pose>, is_urgent: bool) -> bool {
-        let lists = |names: &[String], name: &str| names.iter().any(|listed| listed == name);
+        self.matches_kind(event_type, is_urgent) && self.regions.iter().all(|region| region.contains_event(zone, pose))
+    }
+
+    /// Whether the conditions on the type and the urgency hold.
+    pub(crate) fn matches_kind(&self, event_type: &str, is_urgent: bool) -> bool {
         let has_type = if self.types.is_empty() {
             self.include_system || !is_system_type(event_type)
         } else {
-            lists(&self.types, event_type)
+            self.types.iter().any(|listed| listed == event_type)
         };
-        has_type
-            && (is_urgent || !self.is_urgent)
-            && self.regions.iter().all(|region| region.contains_event(zone, pose))
+        has_type && (is_urgent || !self.is_urgent)
+    }
+
+    /// Whether the entry at `point` is in each region.
+    pub(crate) fn matches_area(&self, point: TrackPoint<'_>, poses: &PoseTracks) -> bool {
+        let is_inside = |region: &EventRegion| {
+            let [first, second] = poses.find_poses(point);
+            region.contains_event(point.zone, first) || second.is_some_and(|pose| region.meets_box(pose.into()))
+        };
+        self.regions.iter().all(is_inside)
     }
 
     /// Whether a summary can show that its entries have no match.

@@ -4,4 +4,5 @@ pub(crate) mod count;
 mod field_condition;
 pub(crate) mod field_statistics;
 pub(crate) mod filter;
+pub(crate) mod pose_tracks;
 pub(crate) mod search;

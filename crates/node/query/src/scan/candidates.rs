@@ -2,10 +2,11 @@
 
 use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window};
 use cbb_format::{EntryDelay, SequenceRange, StreamClass, Summary, SummaryFlags};
-use cbb_storage::{SearchInterrupt, StreamIndex};
+use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex};
 
 use super::messages::{Reduction, ScanStep, ScanTask, compute_rank};
 use crate::lookup::window_search::estimate_part_times;
+use crate::matching::filter::EventFilter;
 
 /// About the memory of one evaluated entry without its payload.
 pub(super) const ENTRY_BYTES: u64 = 250;
@@ -51,6 +52,24 @@ pub(super) fn advance_past(
     }
 }
 
+/// Returns the nearest block that follows `sequences`, or precedes them if `is_descending`, and meets `predicate`.
+pub(super) fn find_neighbour(
+    index: &StreamIndex<'_>,
+    sequences: SequenceRange,
+    is_descending: bool,
+    predicate: impl Fn(&Summary) -> bool,
+) -> Result<Option<BlockSummary>, SearchInterrupt> {
+    match advance_past(SequenceRange::ALL, sequences, is_descending) {
+        Some(rest) if is_descending => index.find_last_block(rest, predicate),
+        Some(rest) => index.find_first_block(rest, predicate),
+        None => Ok(None),
+    }
+}
+
+fn has_pose(summary: &Summary) -> bool {
+    summary.bounds.is_some()
+}
+
 fn estimate_bytes(summary: &Summary) -> u64 {
     let is_tombstone = summary.flags.intersects(SummaryFlags::EXPIRED);
     if is_tombstone { ENTRY_BYTES } else { summary.payload_bytes + ENTRY_BYTES * summary.range.sequences.get_count() }
@@ -66,9 +85,63 @@ impl CandidateSearch<'_> {
         self.step.periods.iter().fold(self.step.periods[0].1, enclose)
     }
 
-    fn can_match(&self, summary: &Summary) -> bool {
+    /// With `is_near`, poses outside `summary` can put its entries in the area.
+    fn can_match(&self, summary: &Summary, is_near: bool) -> bool {
+        let can_match =
+            |filter: &EventFilter| filter.can_match_kind(summary) && (is_near || filter.can_match_area(summary));
         summary.received_at >= self.get_window().get_min_receipt()
-            && self.step.sites.iter().any(|site| site.filter.can_match_block(summary))
+            && self.step.sites.iter().any(|site| can_match(&site.filter))
+    }
+
+    fn has_pose_in_area(&self, summary: &Summary) -> bool {
+        let mut regions = self.step.sites.iter().flat_map(|site| &site.filter.regions);
+        summary.bounds.is_some_and(|bounds| regions.any(|region| region.meets_box(bounds)))
+    }
+
+    /// Returns whether the previous or the next pose of an entry of `block` can be in the area.
+    fn is_near_area(&self, index: &StreamIndex<'_>, block: &Summary) -> Result<bool, SearchInterrupt> {
+        if !self.step.has_shape() {
+            return Ok(false);
+        }
+        // The neighbours of such a block can be on another branch, or in the sealed stream.
+        if self.is_forked || self.task.stream.class != StreamClass::Sealed || self.has_pose_in_area(block) {
+            return Ok(true);
+        }
+        for is_descending in [true, false] {
+            let neighbour = find_neighbour(index, block.range.sequences, is_descending, has_pose)?;
+            if neighbour.is_some_and(|neighbour| self.has_pose_in_area(&neighbour)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the part of `remainder` that can be in the area, after a `block` that is neither in it nor near it.
+    fn skip_distant_blocks(
+        &self,
+        index: &StreamIndex<'_>,
+        block: &Summary,
+        remainder: SequenceRange,
+    ) -> Result<Option<SequenceRange>, SearchInterrupt> {
+        let is_descending = self.step.is_descending();
+        let Some(rest) = advance_past(remainder, block.range.sequences, is_descending) else { return Ok(None) };
+        let can_be_inside = |summary: &Summary| {
+            self.has_pose_in_area(summary) || self.step.sites.iter().any(|site| site.filter.can_match_area(summary))
+        };
+        let Some(inside) = find_neighbour(index, block.range.sequences, is_descending, can_be_inside)? else {
+            return Ok(None);
+        };
+        // The entries since the last pose before that block have its first pose as a neighbour.
+        let approach = find_neighbour(index, inside.range.sequences, !is_descending, has_pose)?;
+        // Without a pose in between, they have the same neighbours as the end of `block`, which is not near.
+        let after_block = advance_past(SequenceRange::ALL, block.range.sequences, is_descending).unwrap_or(rest);
+        let approach = approach.filter(|approach| after_block.intersect(&approach.range.sequences).is_some());
+        let SequenceRange { first, last } = approach.unwrap_or(inside).range.sequences;
+        Ok(rest.intersect(&if is_descending {
+            SequenceRange::new(0, last)
+        } else {
+            SequenceRange::new(first, u64::MAX)
+        }))
     }
 
     pub(super) fn find_candidates(&self, index: &StreamIndex<'_>) -> Result<Candidates, SearchInterrupt> {
@@ -76,14 +149,20 @@ impl CandidateSearch<'_> {
             (Candidates { remainder: Some(self.task.sequences), ..Candidates::default() }, 0);
         for _ in 0..MAX_VISITED_BLOCKS {
             let Some(remainder) = found.remainder.filter(|_| byte_count < self.step.max_task_bytes) else { break };
+            let can_match = |summary: &Summary| self.can_match(summary, self.step.has_shape());
             let block = match self.step.is_descending() {
-                true => index.find_last_block(remainder, |summary| self.can_match(summary))?,
-                false => index.find_first_block(remainder, |summary| self.can_match(summary))?,
+                true => index.find_last_block(remainder, can_match)?,
+                false => index.find_first_block(remainder, can_match)?,
             };
             let Some(block) = block else {
                 found.remainder = None;
                 break;
             };
+            let is_near = self.is_near_area(index, &block)?;
+            if !self.can_match(&block, is_near) {
+                found.remainder = self.skip_distant_blocks(index, &block, remainder)?;
+                continue;
+            }
             let mut parts = vec![Summary::clone(&block)];
             let mut times = self.estimate_times(index, &block, &parts)?;
             // Another branch of a fork can have a match at the sequences of a record that has none.
@@ -100,7 +179,7 @@ impl CandidateSearch<'_> {
                 parts.reverse();
             }
             for (part, times) in parts {
-                if byte_count < self.step.max_task_bytes && self.visit_part(part, times, &mut found) {
+                if byte_count < self.step.max_task_bytes && self.visit_part(part, times, is_near, &mut found) {
                     byte_count += estimate_bytes(part);
                 }
             }
@@ -134,7 +213,13 @@ impl CandidateSearch<'_> {
     }
 
     /// Adds `part` to `found` and returns true if it can have a match. Advances the remainder in either case.
-    fn visit_part(&self, part: &Summary, times @ [first, last]: [Interval; 2], found: &mut Candidates) -> bool {
+    fn visit_part(
+        &self,
+        part: &Summary,
+        times @ [first, last]: [Interval; 2],
+        is_near: bool,
+        found: &mut Candidates,
+    ) -> bool {
         let Some(remainder) = found.remainder else { return false };
         let Some(sequences) = part.range.sequences.intersect(&remainder) else { return false };
         let (is_descending, window) = (self.step.is_descending(), self.get_window().add_max_delay());
@@ -146,7 +231,7 @@ impl CandidateSearch<'_> {
             return false;
         }
         found.remainder = advance_past(remainder, sequences, is_descending);
-        if self.can_match(part) && self.can_contain_match(part, times) {
+        if self.can_match(part, is_near) && self.can_contain_match(part, times) {
             let (bounds, site_index) = (bound_events(part, times), self.find_site(part, times));
             found.candidates.push(Candidate { sequences, bounds, site_index });
             return true;

@@ -8,16 +8,22 @@ use super::messages::{Reduction, ScanStep};
 use super::reduction::StreamSequences;
 use crate::evaluation::session::QuerySession;
 use crate::matching::filter::find_site;
+use crate::matching::pose_tracks::PoseTracks;
 use crate::{QueryError, ScopedEngine};
 
 /// Returns the deferred ones of `entries` whose headers match.
-fn list_needed_entries<'a>(answer: &'a Answer, step: &ScanStep, entries: &StreamSequences) -> Vec<DeferredEntry<'a>> {
+fn list_needed_entries<'a>(
+    answer: &'a Answer,
+    step: &ScanStep,
+    entries: &StreamSequences,
+    poses: &PoseTracks,
+) -> Vec<DeferredEntry<'a>> {
     let chains =
         BTreeMap::from_iter(entries.iter().map(|(stream, sequences)| ((stream.chain, stream.class), sequences)));
     let is_needed = |event: &Event<'_>| {
         event.header().flags.deferred
             && chains.get(&(event.chain(), event.get_class())).is_some_and(|chain| chain.contains(event.sequence()))
-            && find_site(&step.sites, event).is_some()
+            && find_site(&step.sites, event, poses).is_some()
     };
     answer.loaded_events().filter(is_needed).filter_map(|event| event.get_deferred_entry()).collect()
 }
@@ -28,6 +34,7 @@ pub(super) async fn attach_needed_payloads(
     session: &QuerySession,
     step: &ScanStep,
     entries: &StreamSequences,
+    poses: &PoseTracks,
     answer: &mut Answer,
 ) -> Result<(), QueryError> {
     // No index has the sizes of deferred payloads, so rows with them could exceed the limit of a message.
@@ -35,10 +42,10 @@ pub(super) async fn attach_needed_payloads(
     if has_payload_column || !step.needs_payloads() || !answer.has_deferred_entry() {
         return Ok(());
     }
-    match session.attach_deferred_payloads(answer, |answer| list_needed_entries(answer, step, entries)).await {
+    match session.attach_deferred_payloads(answer, |answer| list_needed_entries(answer, step, entries, poses)).await {
         Err(QueryError::Interrupted(_)) => {
             let session = engine.create_session(step.is_state_confirmed, true);
-            session.attach_deferred_payloads(answer, |answer| list_needed_entries(answer, step, entries)).await
+            session.attach_deferred_payloads(answer, |answer| list_needed_entries(answer, step, entries, poses)).await
         }
         result => result,
     }

@@ -65,9 +65,15 @@ impl ScanStep {
         if let Reduction::Rows(columns) = &self.reduction { columns.is_table.then_some(columns) } else { None }
     }
 
-    /// Returns whether the result depends on schemas or retained values, which a replica reads from its own store.
+    /// Returns whether a pose can put an event in the area of one of the sites.
+    pub(super) fn has_shape(&self) -> bool {
+        self.sites.iter().any(|site| site.filter.has_shape())
+    }
+
+    /// Returns whether the result depends on schemas, retained values or poses, which a replica reads from its own store.
     pub(super) fn needs_earlier_entries(&self) -> bool {
         self.sites[0].filter.reads_fields()
+            || self.has_shape()
             || self.get_table_columns().is_some_and(|columns| !columns.retained_types.is_empty())
     }
 

@@ -12,6 +12,7 @@ mod deferred;
 mod irregularities;
 mod messages;
 mod observers;
+mod poses;
 mod prefilter;
 mod ranges;
 mod reduction;

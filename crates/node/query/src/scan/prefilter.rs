@@ -13,6 +13,7 @@ use super::candidates::Candidate;
 use super::messages::{Reduction, ScanStep, TaskResult};
 use crate::evaluation::session::QuerySession;
 use crate::matching::count::Counter;
+use crate::matching::pose_tracks::{PoseTracks, TrackPoint};
 use crate::replica::schemas::SchemaHistory;
 use crate::replica::service::Service;
 use crate::rpc::service_error::ServiceError;
@@ -27,6 +28,8 @@ pub(super) struct TaskProgress {
     pub(super) tallied_sequences: SequenceSet,
     /// Whether the times of the entries ascend with their sequences.
     pub(super) is_in_time_order: bool,
+    /// The poses in and around `sequences`.
+    pub(super) poses: PoseTracks,
 }
 
 impl Service {
@@ -38,6 +41,7 @@ impl Service {
         step: &Arc<ScanStep>,
         stream: StreamKey,
         candidates: Vec<Candidate>,
+        poses: Arc<PoseTracks>,
     ) -> Result<TaskProgress, ServiceError> {
         let selection = SequenceSet::from_iter(candidates.iter().map(|candidate| candidate.sequences));
         let mut records = self.store.read_selected_records(&stream, selection.clone(), usize::MAX).await?.records;
@@ -53,7 +57,7 @@ impl Service {
             !(record.is_tombstone() || (step.needs_payloads() && can_lack_payloads()))
         });
         let (schemas, step) = (self.load_record_schemas(&step.sites[0].filter, stream, &records).await?, step.clone());
-        let filter_records = move || filter_records(&step, &candidates, &records, &schemas, selection);
+        let filter_records = move || filter_records(&step, &candidates, &records, &schemas, &poses, selection);
         self.platform.run_blocking(WorkClass::Query, filter_records).await
     }
 }
@@ -63,6 +67,7 @@ fn filter_records(
     candidates: &[Candidate],
     records: &[StoredRecord],
     schemas: &SchemaHistory,
+    poses: &PoseTracks,
     mut undecided: SequenceSet,
 ) -> Result<TaskProgress, ServiceError> {
     let (mut progress, mut decoded) = (TaskProgress::default(), DecodedSegment::default());
@@ -73,7 +78,7 @@ fn filter_records(
     };
     for record in records {
         let record_sequences = record.get_summary().range.sequences;
-        if step.sites.iter().any(|site| site.filter.can_match_block(record.get_summary())) {
+        if step.sites.iter().any(|site| site.filter.can_match_kind(record.get_summary())) {
             let segment = Segment::parse(record.segment.clone())?;
             match step.needs_payloads() {
                 true => decoded.decode_unverified(&segment)?,
@@ -91,7 +96,8 @@ fn filter_records(
                 let Candidate { bounds, site_index, .. } = candidates[candidate_index];
                 let site_index = site_index.expect("the caller passes only candidates with a site");
                 let filter = &step.sites[site_index].filter;
-                if !filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent) {
+                let point = TrackPoint::from_entry(record.get_summary().stream.chain, &entry);
+                if !filter.matches_kind(entry.event_type, header.flags.urgent) || !filter.matches_area(point, poses) {
                     continue;
                 }
                 let payload = entry.payload.get_bytes();

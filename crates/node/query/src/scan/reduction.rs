@@ -13,6 +13,7 @@ use super::prefilter::TaskProgress;
 use crate::matching::count::Counter;
 use crate::matching::field_statistics::FieldStatistics;
 use crate::matching::filter::find_site;
+use crate::matching::pose_tracks::PoseTracks;
 use crate::replica::schemas::SchemaHistory;
 
 /// Some entries of each of some streams.
@@ -81,6 +82,7 @@ impl Evaluation {
         state: &ControlState,
         tasks: &mut [TaskProgress],
         schemas: &[SchemaHistory],
+        poses: &PoseTracks,
     ) -> Result<Vec<u8>, EvidenceError> {
         let (no_columns, mut payloads) = (ScanColumns::default(), self.answer.payload_reader());
         let (count_fields, columns) = match &step.reduction {
@@ -95,7 +97,7 @@ impl Evaluation {
         {
             result.partial_counts.resize_with(step.sites.len(), Default::default);
             for event in self.iter_events(task_index) {
-                let Some(site_index) = find_site(&step.sites, &event) else { continue };
+                let Some(site_index) = find_site(&step.sites, &event, poses) else { continue };
                 let (site, sequence, event_type) = (&step.sites[site_index], event.sequence(), event.event_type());
                 let payload = if step.needs_payloads() { payloads.read(&event)? } else { Some(&[][..]) };
                 let match_counts = if tallied_sequences.contains(sequence) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cbb_causality::ClockPolicy;
 use cbb_control_state::Site;
 use cbb_evidence::{Answer, Event, Reason, Selection, SiteScope};
-use cbb_format::{SequenceRange, StreamClass, StreamKey};
+use cbb_format::{SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_storage::StreamIndex;
 use futures::future::join_all;
@@ -21,6 +21,7 @@ use crate::evaluation::loader::{EntrySet, Loader};
 use crate::evaluation::session::QuerySession;
 use crate::matching::count::Counter;
 use crate::matching::filter::find_site;
+use crate::matching::pose_tracks::PoseTracks;
 use crate::replica::schemas::SchemaHistory;
 use crate::replica::service::{Service, get_holding_status};
 use crate::rpc::service_error::ServiceError;
@@ -99,12 +100,20 @@ async fn run_step(
     if entries.is_empty() {
         return Ok((tasks.into_iter().map(|task| task.result).collect(), Vec::new()));
     }
+    let mut poses = PoseTracks::default();
+    tasks.iter_mut().for_each(|task| poses.add_tracks(std::mem::take(&mut task.poses)));
+    let mut poses = Arc::new(poses);
     // The last attempt leaves out what no replica serves, in place of failing.
-    let mut answer = match evaluate_entries(session, step, &entries).await {
+    let mut answer = match evaluate_entries(session, step, &entries, &poses).await {
         Ok(answer) => answer,
-        Err(_) => evaluate_entries(&engine.create_session(step.is_state_confirmed, true), step, &entries).await?,
+        Err(_) => {
+            evaluate_entries(&engine.create_session(step.is_state_confirmed, true), step, &entries, &poses).await?
+        }
     };
-    attach_needed_payloads(engine, session, step, &entries, &mut answer).await?;
+    if !step.uses_index {
+        Arc::make_mut(&mut poses).add_tracks(PoseTracks::from_answer(&answer, &step.sites));
+    }
+    attach_needed_payloads(engine, session, step, &entries, &poses, &mut answer).await?;
     let shared_step = step.clone();
     let assign_entries = move || {
         let unloaded_streams = list_unloaded_streams(&answer, &entries);
@@ -130,7 +139,7 @@ async fn run_step(
     });
     let (schemas, step, state) = (join_all(Vec::from_iter(load_schemas)).await, step.clone(), session.state.clone());
     let reduce_matches = move || {
-        let rows = evaluation.reduce_matches(&step, &state, &mut tasks, &schemas)?;
+        let rows = evaluation.reduce_matches(&step, &state, &mut tasks, &schemas, &poses)?;
         Ok((tasks.into_iter().map(|task| task.result).collect(), rows))
     };
     service.platform.run_blocking(WorkClass::Query, reduce_matches).await
@@ -140,6 +149,7 @@ async fn evaluate_entries(
     session: &QuerySession,
     step: &Arc<ScanStep>,
     entries: &StreamSequences,
+    poses: &Arc<PoseTracks>,
 ) -> Result<Answer, QueryError> {
     let site = session.find_permitted_site(&step.sites[0].name)?;
     let evaluate = async |entries: &StreamSequences| {
@@ -149,9 +159,9 @@ async fn evaluate_entries(
     if step.get_table_columns().is_none() {
         return Ok(answer);
     }
-    let (shared_step, mut extended_entries) = (step.clone(), entries.clone());
+    let (shared_step, shared_poses, mut extended_entries) = (step.clone(), poses.clone(), entries.clone());
     let list_tokens = move || {
-        let citing_events = answer.loaded_events().filter(|event| is_citing_match(&shared_step, event));
+        let citing_events = answer.loaded_events().filter(|event| is_citing_match(&shared_step, event, &shared_poses));
         (Vec::from_iter(citing_events.flat_map(|event| event.citations()).map(|citation| *citation.token)), answer)
     };
     let (tokens, answer) = session.platform.run_blocking(WorkClass::Query, list_tokens).await;
@@ -166,14 +176,15 @@ async fn evaluate_entries(
         }
     }
     let mut answer = evaluate(&extended_entries).await?;
-    let ids =
-        Vec::from_iter(answer.loaded_events().filter(|event| is_citing_match(step, event)).map(|event| event.id()));
+    let ids = Vec::from_iter(
+        answer.loaded_events().filter(|event| is_citing_match(step, event, poses)).map(|event| event.id()),
+    );
     answer.mark_targets_as_looked_up(&ids);
     Ok(answer)
 }
 
-fn is_citing_match(step: &ScanStep, event: &Event<'_>) -> bool {
-    event.citations().len() > 0 && find_site(&step.sites, event).is_some()
+fn is_citing_match(step: &ScanStep, event: &Event<'_>, poses: &PoseTracks) -> bool {
+    event.citations().len() > 0 && find_site(&step.sites, event, poses).is_some()
 }
 
 impl Service {
@@ -185,6 +196,7 @@ impl Service {
         task_index: usize,
     ) -> Result<TaskProgress, ServiceError> {
         let ScanTask { stream, sequences, ref heads, ref earlier_sequences, .. } = step.tasks[task_index];
+        let robot = session.state.robots.get(stream.robot).ok_or(ServiceError::NotHeld);
         if !step.uses_index {
             let length = step.max_task_bytes / (ENTRY_BYTES + ASSUMED_PAYLOAD_BYTES);
             let next_sequences = match step.is_descending() {
@@ -197,11 +209,10 @@ impl Service {
                 remainder: advance_past(sequences, next_sequences, step.is_descending()),
                 ..Default::default()
             };
-            return Ok(TaskProgress {
-                result,
-                sequences: [next_sequences].into_iter().collect(),
-                ..Default::default()
-            });
+            let sequences = [next_sequences].into_iter().collect();
+            // The evaluation has the poses among `sequences`, whichever replica holds them.
+            let poses = async { self.load_poses(step, robot?, stream, &sequences).await }.await.unwrap_or_default();
+            return Ok(TaskProgress { result, sequences, poses, ..Default::default() });
         }
         let mut needed_sequences =
             if step.needs_earlier_entries() { earlier_sequences.clone() } else { Default::default() };
@@ -213,7 +224,7 @@ impl Service {
             }
         }
         let is_forked = get_status()?.is_forked;
-        let robot = session.state.robots.get(stream.robot).ok_or(ServiceError::NotHeld)?;
+        let robot = robot?;
         let (policy, shared_step) =
             (ClockPolicy::new(step.sites[0].clock_error_bound_ns, robot.enrolled_at), step.clone());
         let find_candidates = move |index: &StreamIndex<'_>, (): &()| {
@@ -223,6 +234,8 @@ impl Service {
         let found = self.store.search_streams(vec![(stream, ())], find_candidates).await?.remove(0);
         let Candidates { mut candidates, remainder, has_tombstones, min_skipped_hlc } = found;
 
+        let sequences = SequenceSet::from_iter(candidates.iter().map(|candidate| candidate.sequences));
+        let poses = Arc::new(self.load_poses(step, robot, stream, &sequences).await?);
         // The evaluation decides which copies under a revoked key are omitted.
         let is_regular =
             !is_forked && stream.class == StreamClass::Sealed && robot.keys.iter().all(|key| key.revocation.is_none());
@@ -238,11 +251,12 @@ impl Service {
         if !prefiltered.is_empty() {
             let sequences = prefiltered.iter().map(|candidate| candidate.sequences).collect();
             // The evaluation reads another replica in place of a damaged one, or names the robot.
-            let result = self.prefilter_records(session, step, stream, prefiltered).await;
+            let result = self.prefilter_records(session, step, stream, prefiltered, poses.clone()).await;
             progress = result.unwrap_or(TaskProgress { sequences, ..progress });
         }
         candidates.iter().for_each(|candidate| progress.sequences.insert(candidate.sequences));
         progress.result = TaskResult { remainder, has_tombstones, min_skipped_hlc, ..progress.result };
+        progress.poses = Arc::unwrap_or_clone(poses);
         progress.is_in_time_order = !is_forked && stream.class != StreamClass::Unsealed;
         // If the store discards a damaged block or a moved shard meanwhile, the search omits it without an error.
         get_status()?;
