@@ -64,10 +64,9 @@ const FURTHER_RECONNECT_DELAY: Duration = Duration::from_secs(10);
 /// A node is late if it answers a written segment later than this time and two round trips.
 const USUAL_ANSWER_DELAY: Duration = Duration::from_millis(150);
 /// A node is also late if it gives no credit, or does not complete the handshake, within this multiple of that delay.
-const START_DELAY_FACTOR: u32 = 2;
-/// A late node is outpaced if its answer also takes this multiple of another replica's time. It then gets no further
-/// segment until it has caught up. When no segment is left to send, the other replicas get its unanswered ones.
-const OUTPACED_DELAY_FACTOR: u32 = 3;
+const LONG_DELAY_FACTOR: u32 = 2;
+/// A node is outpaced if an answer takes that long, and also this multiple of another replica's time.
+const OUTPACED_DELAY_FACTOR: u32 = 4;
 const MIN_LATE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A smaller backlog is not worth the handshakes with the other replicas.
 const MIN_DIVIDED_BACKLOG_BYTES: u64 = 1 << 20;
@@ -83,6 +82,16 @@ struct BacklogLane {
     wake_further_slots: Notify,
     /// Its receivers are notified when a connection closes.
     answer_delays: watch::Sender<AnswerDelays>,
+}
+
+/// What the delay of a node's answers means for its connection.
+#[derive(PartialEq)]
+enum NodeState {
+    Available,
+    /// It gets no further segment until it has caught up, so that the segments stay free for the other replicas.
+    Late,
+    /// When no segment is left to send, the other replicas also get its unanswered ones.
+    Outpaced,
 }
 
 /// Why a connection has ended without an error.
@@ -250,22 +259,27 @@ impl BacklogLane {
         }
     }
 
-    /// Returns whether the node of `session` is outpaced, and the next time at which it can become late or outpaced.
-    fn compare_answer_delays(&self, session: &mut BacklogSession, now: Instant) -> (bool, Option<Instant>) {
+    /// Returns the state of the node of `session`, and the next time at which that can change without an answer.
+    fn compare_answer_delays(&self, session: &mut BacklogSession, now: Instant) -> (NodeState, Option<Instant>) {
         let (wait_start, usual_delay) = (session.find_wait_start(), self.get_usual_answer_delay());
         self.update_answer_delays(|delays| delays.set_wait_start(session.slot, wait_start));
-        let credit_deadline = session.saved_at + usual_delay * START_DELAY_FACTOR;
-        let late_at =
-            wait_start.map(|start| start + usual_delay).or((session.credit_bytes == 0).then_some(credit_deadline));
+        let credit_deadline = (session.credit_bytes == 0).then(|| session.saved_at + usual_delay * LONG_DELAY_FACTOR);
+        let late_at = wait_start.map(|start| start + usual_delay).or(credit_deadline);
         if late_at.is_none_or(|late_at| late_at > now) {
-            return (false, late_at);
+            return (NodeState::Available, late_at);
         }
         self.record_late_node(session.slot, wait_start.unwrap_or(session.saved_at + USUAL_ANSWER_DELAY));
         let other_delay = self.answer_delays.borrow().find_lowest_other_delay(session.link.node.id, now);
-        let is_outpaced =
-            wait_start.zip(other_delay).is_some_and(|(start, delay)| now >= start + delay * OUTPACED_DELAY_FACTOR);
+        let outpaced_delay =
+            other_delay.map(|delay| (delay * OUTPACED_DELAY_FACTOR).max(usual_delay * LONG_DELAY_FACTOR));
+        let has_alternative = session.slot != MAIN_SLOT || self.is_main_node_late.load(Ordering::Relaxed);
+        let state = match wait_start {
+            Some(start) if outpaced_delay.is_some_and(|delay| now >= start + delay) => NodeState::Outpaced,
+            Some(_) if has_alternative => NodeState::Late,
+            _ => NodeState::Available,
+        };
         // A node that stays late, as under an overload or a site's budget, is checked less and less often.
-        (is_outpaced, late_at.map(|late_at| now + MIN_LATE_CHECK_INTERVAL.max((now - late_at) / 2)))
+        (state, late_at.map(|late_at| now + MIN_LATE_CHECK_INTERVAL.max((now - late_at) / 2)))
     }
 
     /// Applies `update` without waking the other connections.
@@ -313,7 +327,7 @@ impl BacklogLane {
             let start = Instant::now();
             loop {
                 sleep(USUAL_ANSWER_DELAY).await;
-                if start.elapsed() > self.get_usual_answer_delay() * START_DELAY_FACTOR {
+                if start.elapsed() > self.get_usual_answer_delay() * LONG_DELAY_FACTOR {
                     self.record_late_node(slot, start + USUAL_ANSWER_DELAY);
                 }
             }
@@ -371,7 +385,7 @@ impl BacklogLane {
         loop {
             let now = Instant::now();
             session.link.count_sent_bytes(shared);
-            let (is_outpaced, _) = self.compare_answer_delays(session, now);
+            let (node_state, _) = self.compare_answer_delays(session, now);
             let link = &session.link;
             let credit_bytes = session.credit_bytes.saturating_sub(link.get_unanswered_bytes());
             let can_send =
@@ -384,9 +398,9 @@ impl BacklogLane {
                 if link.unanswered.is_empty() {
                     return Ok(SessionEnd::Finished);
                 }
-            } else if is_outpaced {
+            } else if node_state != NodeState::Available {
                 let has_payloads = link.unanswered.iter().any(|segment| segment.payload_key.is_some());
-                if !has_payloads && !self.has_due_backlog() {
+                if node_state == NodeState::Outpaced && !has_payloads && !self.has_due_backlog() {
                     return Ok(SessionEnd::Outpaced);
                 }
             } else if can_send && link.is_flushed() && now >= link.retry_at {
