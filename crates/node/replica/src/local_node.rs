@@ -10,6 +10,7 @@ use cbb_platform::{EventLoopKind, Platform, TaskGroup};
 use cbb_protocol::robot::Refusal;
 use cbb_protocol::{Mesh, Rpc};
 use cbb_storage::Store;
+use parking_lot::Mutex;
 
 use crate::overload::Overload;
 use crate::{ReplicaOptions, Stats};
@@ -33,6 +34,8 @@ pub(crate) struct LocalNode {
     pub control: Control,
     pub store: Store,
     pub overload: Arc<Overload>,
+    /// The shortest time from the start of a live batch to its quorum since the controller's last tick.
+    pub min_live_write_delay: Mutex<Option<Duration>>,
     pub stats: Stats,
     pub tasks: Arc<TaskGroup>,
 }

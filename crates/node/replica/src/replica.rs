@@ -77,6 +77,7 @@ impl Replica {
             control,
             store,
             overload: Arc::default(),
+            min_live_write_delay: Default::default(),
             stats: Stats::default(),
             tasks: Arc::default(),
         });

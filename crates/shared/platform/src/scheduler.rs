@@ -37,6 +37,8 @@ const SLOW_PERIOD: Duration = Duration::from_secs(1);
 pub struct Congestion {
     /// The largest delay, as a multiple of the tolerated one.
     pub lateness: f64,
+    /// The part of `lateness` that a queue of transfers can explain.
+    pub transfer_lateness: f64,
     /// A segment was late, and backlog is not the likely cause.
     pub must_queries_yield: bool,
     /// Live segments wait in a queue or in their sockets.
@@ -119,11 +121,10 @@ impl Scheduler {
         let delay = std::mem::take(&mut *self.backlog_delay.lock());
         let is_long = self.transfers.get_limit() > SHORT_QUEUE_BYTES;
         let backlog_lateness = if is_long { delay.div_duration_f64(MAX_BACKLOG_DELAY).min(1.0) } else { 0.0 };
-        self.transfers.adapt_limit(
-            congestion.lateness.max(backlog_lateness),
-            min_bytes..=usize::MAX,
-            IDLE_TRANSFER_BYTES,
-        );
+        // Any late segment limits a large pool, for the sake of the live p99. Jitter alone would take it to its minimum.
+        let is_small = self.transfers.get_limit() <= IDLE_TRANSFER_BYTES;
+        let lateness = if is_small { congestion.transfer_lateness } else { congestion.lateness };
+        self.transfers.adapt_limit(lateness.max(backlog_lateness), min_bytes..=usize::MAX, IDLE_TRANSFER_BYTES);
         self.adapt_read_count(congestion);
         if congestion.must_queries_yield {
             self.record_slowdown();
@@ -178,7 +179,8 @@ mod tests {
     async fn limits_reads_only_while_queries_must_yield() {
         let scheduler = Scheduler::default();
         let count_reads = |must_queries_yield| {
-            let congestion = Congestion { lateness: 2.0, must_queries_yield, ..Congestion::default() };
+            let congestion =
+                Congestion { lateness: 2.0, transfer_lateness: 2.0, must_queries_yield, ..Congestion::default() };
             (0..50).for_each(|_| scheduler.adapt_limits(congestion, None));
             assert_eq!(scheduler.transfers.get_limit(), MIN_TRANSFER_BYTES);
             Vec::from_iter(std::iter::from_fn(|| scheduler.admit_read(0).now_or_never())).len()

@@ -10,6 +10,7 @@ use cbb_platform::{Clock, EventLoopKind, Permit, WorkClass};
 use cbb_protocol::robot::{NodeMessage, Refusal};
 use cbb_storage::Priority;
 use futures::future::Either;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout_at};
 
@@ -35,6 +36,8 @@ const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// [`INLINE_TIME_DIVISOR`] of its time on verification. The rest is for its sockets.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 const INLINE_TIME_DIVISOR: u32 = 2;
+/// Backlog does not wait for third copies when all of them have been late for this long.
+const THIRD_COPY_LAG_DURATION: Duration = Duration::from_millis(300);
 /// How long a robot keeps back a segment whose comparison needs an unavailable archive.
 const ARCHIVE_RETRY_MS: u32 = 5000;
 
@@ -161,6 +164,8 @@ pub(super) struct UploadProcessor {
     registrar: Arc<Registrar>,
     pub pipelines: Pipelines,
     pub live_admission: Arc<LiveAdmission<Upload>>,
+    /// Since when the third copy of every batch of backlog has been late.
+    third_copies_late_since: Mutex<Option<Instant>>,
 }
 
 pub(super) fn start(processor: &Arc<UploadProcessor>, queues: Queues) {
@@ -350,18 +355,41 @@ async fn save_uploads(
         }
     };
     let stragglers = processor.quorum.write_records(records, priority).wait_for_quorums(answer_upload).await;
-    let (mut stragglers, mut is_complete) = (std::pin::pin!(stragglers), false);
-    if class == UploadClass::Backlog {
-        let quorum_delay = started_at.elapsed();
-        processor.node.platform.scheduler.set_backlog_delay(quorum_delay);
-        // Backlog keeps its share of the budget while the third replica writes it, since a repair would cost more. A
-        // replica that needs over twice the quorum's time must not pace the others, and fetches what it misses.
-        is_complete = tokio::time::timeout(quorum_delay, &mut stragglers).await.is_ok();
-        tracing::debug!(?quorum_delay, delay = ?started_at.elapsed(), is_complete, count = uploads.len(), "saved backlog");
+    let quorum_delay = started_at.elapsed();
+    if class == UploadClass::Live && !uploads.is_empty() {
+        let min_delay = &mut *processor.node.min_live_write_delay.lock();
+        *min_delay = Some(min_delay.map_or(quorum_delay, |delay| delay.min(quorum_delay)));
     }
     on_answered(&uploads);
+    if class == UploadClass::Backlog && !uploads.is_empty() {
+        processor.node.platform.scheduler.set_backlog_delay(quorum_delay);
+        return wait_for_third_copies(processor, uploads, quorum_delay, stragglers).await;
+    }
     drop(uploads);
-    if !is_complete {
+    stragglers.await;
+}
+
+/// Keeps the permits of `uploads` while the third replica writes them, since a repair would cost more. A replica that
+/// needs over twice the `quorum_delay` must not pace the others, and fetches what it misses. Even that wait would halve
+/// the rate, so it ends while such a replica stays late.
+async fn wait_for_third_copies(
+    processor: &UploadProcessor,
+    mut uploads: Vec<Upload>,
+    quorum_delay: Duration,
+    stragglers: impl Future<Output = ()>,
+) {
+    let (late_since, count) = (&processor.third_copies_late_since, uploads.len());
+    if late_since.lock().is_some_and(|since| since.elapsed() >= THIRD_COPY_LAG_DURATION) {
+        uploads.clear();
+    }
+    let mut stragglers = std::pin::pin!(stragglers);
+    let is_complete = tokio::time::timeout(quorum_delay, &mut stragglers).await.is_ok();
+    tracing::debug!(?quorum_delay, is_complete, count, "saved backlog");
+    drop(uploads);
+    if is_complete {
+        *late_since.lock() = None;
+    } else {
+        late_since.lock().get_or_insert_with(Instant::now);
         stragglers.await;
     }
 }
@@ -385,6 +413,7 @@ impl UploadProcessor {
             registrar: registrar.clone(),
             pipelines,
             live_admission: Arc::new(LiveAdmission::new(node.options.live_budget_bytes, node.overload.clone())),
+            third_copies_late_since: Mutex::default(),
         })
     }
 

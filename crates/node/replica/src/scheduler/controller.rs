@@ -1,5 +1,7 @@
 //! Measures the delay of live segments, which is the scheduler's one signal, and their throughput.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,10 +27,19 @@ const BASE_PERIOD_TICK_COUNT: u64 = 100;
 /// The weight of the latest tick in the smoothed rates and latency.
 const RATE_SMOOTHING: f64 = 0.1;
 
+/// Transfers that fill a disk, a link or the cores delay every live write. So they count as the cause of a late segment
+/// only if no write of this many ticks was faster than the base plus this share of the tolerated delay.
+const STANDING_QUEUE_TICK_COUNT: usize = 3;
+const STANDING_QUEUE_DELAY_SHARE: f64 = 0.5;
+/// The bounds of the transfers' lateness while segments are late without such a queue, so that their limit grows slowly.
+const JITTER_LATENESS: RangeInclusive<f64> = 0.5..=0.9;
+
 /// What the node did during one tick.
 #[derive(Clone, Copy, Debug, Default)]
 struct Sample {
     live: LiveProgress,
+    /// The shortest time from the start of a live batch to its quorum.
+    min_write_delay: Option<Duration>,
     /// Whether live segments wait for their turn.
     has_queue: bool,
     can_transfers_yield: bool,
@@ -49,6 +60,10 @@ struct Controller {
     smoothed_latency: Option<Duration>,
     /// The lowest `smoothed_latency` of the previous and the current period, which a slow disk or network explains.
     base_latencies: [Option<Duration>; 2],
+    /// The lowest `min_write_delay` of the same periods.
+    base_write_delays: [Option<Duration>; 2],
+    /// The delay that all live writes of a tick had, for each of the latest ticks with a write.
+    common_delays: VecDeque<Duration>,
     live_bytes_per_second: f64,
     backlog_bytes_per_second: f64,
     mean_lag: Duration,
@@ -63,6 +78,7 @@ impl Controller {
         // A queue that this node causes must not become part of the base, or each period would add to it.
         if self.tick_count.is_multiple_of(BASE_PERIOD_TICK_COUNT) && !sample.has_queue && !sample.can_transfers_yield {
             self.base_latencies = [self.base_latencies[1], None];
+            self.base_write_delays = [self.base_write_delays[1], None];
         }
         if let Some(latency) = sample.live.max_latency {
             let previous_latency = self.smoothed_latency.unwrap_or(latency);
@@ -93,7 +109,27 @@ impl Controller {
         let is_storm = self.backlog_bytes_per_second > self.live_bytes_per_second;
         let must_queries_yield = is_saturated || (lateness >= 1.0 && !is_storm);
         let window_bytes = self.live_bytes_per_second * (base_latency + WINDOW_DELAY).as_secs_f64();
-        (Congestion { lateness, must_queries_yield, is_saturated, lacks_cpu }, window_bytes as usize)
+        let transfer_lateness = lateness.min(self.bound_transfer_lateness(sample, wait, tolerated_delay));
+        (Congestion { lateness, transfer_lateness, must_queries_yield, is_saturated, lacks_cpu }, window_bytes as usize)
+    }
+
+    /// Returns the most lateness that transfers can have caused. `wait` is the delay of segments before their writes.
+    /// A busy host stops a node or its peers for moments, which delays some segments however few transfers there are.
+    fn bound_transfer_lateness(&mut self, sample: Sample, wait: Duration, tolerated_delay: Duration) -> f64 {
+        self.base_write_delays[1] = self.base_write_delays[1].into_iter().chain(sample.min_write_delay).min();
+        let base_delay = self.base_write_delays.into_iter().flatten().min().unwrap_or_default();
+        if sample.min_write_delay.is_some() || sample.is_stalled || sample.has_queue {
+            self.common_delays.truncate(STANDING_QUEUE_TICK_COUNT - 1);
+            self.common_delays
+                .push_front(wait.max(sample.min_write_delay.unwrap_or_default().saturating_sub(base_delay)));
+        }
+        let get_ratio = |delay: Option<&Duration>| {
+            delay.map_or(0.0, |delay| delay.div_duration_f64(tolerated_delay) / STANDING_QUEUE_DELAY_SHARE)
+        };
+        match get_ratio(self.common_delays.iter().min()) {
+            1.0.. => f64::INFINITY,
+            _ => get_ratio(self.common_delays.front()).clamp(*JITTER_LATENESS.start(), *JITTER_LATENESS.end()),
+        }
     }
 
     /// Whether writes are stuck, as behind a partition. Other replicas may then save what this node cannot.
@@ -145,11 +181,20 @@ async fn run_controller<U>(
         let (live, has_queue) = (live_admission.take_progress(), live_admission.has_queue());
         let is_stalled = was_busy && live.max_latency.is_none();
         let (can_transfers_yield, event_loop_lag) = (platform.scheduler.can_transfers_yield(), deadline.elapsed());
-        let sample =
-            Sample { live, has_queue, can_transfers_yield, is_stalled, event_loop_lag, is_starved, backlog_bytes };
+        let min_write_delay = node.min_live_write_delay.lock().take();
+        let sample = Sample {
+            live,
+            min_write_delay,
+            has_queue,
+            can_transfers_yield,
+            is_stalled,
+            event_loop_lag,
+            is_starved,
+            backlog_bytes,
+        };
         let (congestion, window_bytes) = controller.add_sample(sample, options.tolerated_delay);
         let transfer_bytes = platform.scheduler.transfers.get_limit();
-        tracing::debug!(?sample, transfer_bytes, window_bytes, "live load");
+        tracing::debug!(?sample, ?congestion, transfer_bytes, window_bytes, "live load");
         let core_count = platform.executor.adapt_limits(congestion.must_queries_yield);
         platform.scheduler.adapt_limits(congestion, core_count);
         live_admission.set_window(window_bytes.max(controller.get_min_window(congestion).min(normal_floor_bytes)));
@@ -201,6 +246,25 @@ mod tests {
             |latency_ms| controller.add_sample(create_sample(latency_ms), Duration::from_millis(50)).0.lateness >= 1.0;
         assert!(![60, 15, 80, 70, 20, 75].repeat(100).into_iter().any(&mut is_late));
         assert!(is_late(120));
+    }
+
+    /// Returns the limit on transfers in MiB, after 5 s of a storm whose ticks repeat these least and largest latencies.
+    async fn run_storm(latencies_ms: &[(u64, u64)]) -> usize {
+        let (mut controller, scheduler) = (Controller::default(), cbb_platform::Scheduler::default());
+        scheduler.set_backlog_budget(16 << 20);
+        let _permit = scheduler.transfers.acquire((cbb_platform::WorkClass::Backlog, 0), 16 << 20).await;
+        for &(min_ms, max_ms) in [(5, 20); 50].iter().chain(latencies_ms.iter().cycle().take(50)) {
+            let sample = Sample { min_write_delay: Some(Duration::from_millis(min_ms)), ..create_sample(max_ms) };
+            scheduler.adapt_limits(controller.add_sample(sample, Duration::from_millis(50)).0, None);
+        }
+        scheduler.transfers.get_limit() >> 20
+    }
+
+    #[tokio::test]
+    async fn transfers_yield_to_a_standing_queue_and_not_to_jitter() {
+        assert!((2..=4).contains(&run_storm(&[(10, 100)]).await));
+        assert!((2..=4).contains(&run_storm(&[(10, 90), (70, 200), (40, 120)]).await));
+        assert_eq!(run_storm(&[(40, 90), (70, 200), (40, 120)]).await, 0);
     }
 
     #[test]
