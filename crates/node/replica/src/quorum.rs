@@ -12,7 +12,9 @@ use cbb_storage::Priority;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::fencing::{Fencing, Placement};
 use crate::local_node::LocalNode;
@@ -24,6 +26,10 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(20);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a remote coordinator is awaited before the next is asked too. A paused node counts as live for longer.
 const FORWARD_HEDGE_DELAY: Duration = Duration::from_millis(300);
+
+/// A node counts as writing backlog for this long after a bulk write of this size.
+const BACKLOG_PERIOD: Duration = Duration::from_secs(1);
+const MIN_BACKLOG_WRITE_BYTES: usize = 128 << 10;
 
 /// Why a record is not known to be durable on a write quorum.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -70,6 +76,7 @@ impl Rpc for Coordinate {
 pub(crate) struct QuorumWriter {
     node: Arc<LocalNode>,
     fencing: Arc<Fencing>,
+    last_backlog_write: Mutex<Option<Instant>>,
 }
 
 pub(crate) fn start(writer: &Arc<QuorumWriter>) {
@@ -255,7 +262,12 @@ impl PendingWrite {
 
 impl QuorumWriter {
     pub fn new(node: &Arc<LocalNode>, fencing: &Arc<Fencing>) -> Arc<Self> {
-        Arc::new(Self { node: node.clone(), fencing: fencing.clone() })
+        Arc::new(Self { node: node.clone(), fencing: fencing.clone(), last_backlog_write: Mutex::default() })
+    }
+
+    /// Whether this node has just written backlog, as its coordinator or for a peer.
+    pub fn is_writing_backlog(&self) -> bool {
+        self.last_backlog_write.lock().is_some_and(|time| time.elapsed() < BACKLOG_PERIOD)
     }
 
     fn confirm_records(
@@ -264,6 +276,10 @@ impl QuorumWriter {
         records: Vec<StoredRecord>,
         priority: Priority,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
+        let count_bytes = || records.iter().map(StoredRecord::get_length).sum::<usize>();
+        if matches!(priority, Priority::Bulk) && count_bytes() >= MIN_BACKLOG_WRITE_BYTES {
+            *self.last_backlog_write.lock() = Some(Instant::now());
+        }
         let incarnation = self.node.incarnation;
         let insertion = self.fencing.insert_records(version, records, priority);
         Box::pin(async move {

@@ -104,9 +104,16 @@ impl Pipeline {
     ///
     /// A small batch waits for a multiple of `small_batch_interval` on the wall clock. The nodes of a replica group so
     /// replicate at the same moment, and share wake-ups and syncs. Clocks that differ only lose that saving.
-    async fn wait_for_live_batch(&self, arrived_at: Instant, options: &ReplicaOptions, clock: &dyn Clock) {
+    /// A node that `is_writing_backlog` is awake anyway, and needs that time for the queues of the backlog.
+    async fn wait_for_live_batch(
+        &self,
+        arrived_at: Instant,
+        is_writing_backlog: bool,
+        options: &ReplicaOptions,
+        clock: &dyn Clock,
+    ) {
         let is_due = timeout_at(arrived_at + options.live_batch_interval, self.is_due.notified()).await.is_ok();
-        if !is_due && self.queued_bytes.load(Ordering::Relaxed) < SMALL_BATCH_BYTES {
+        if !is_due && !is_writing_backlog && self.queued_bytes.load(Ordering::Relaxed) < SMALL_BATCH_BYTES {
             let arrival_time = clock.get_wall_time().saturating_sub(arrived_at.elapsed().as_nanos() as i64);
             let phase = arrival_time.checked_rem_euclid(options.small_batch_interval.as_nanos() as i64).unwrap_or(0);
             let tick = arrived_at + options.small_batch_interval - Duration::from_nanos(phase as u64);
@@ -190,8 +197,9 @@ async fn collect_batches(
     while let Some(first) = queue.recv().await {
         match class {
             UploadClass::Live => {
+                let (LocalNode { options, platform, .. }, quorum) = (&*processor.node, &processor.quorum);
                 pipeline
-                    .wait_for_live_batch(first.arrived_at, &processor.node.options, &*processor.node.platform.clock)
+                    .wait_for_live_batch(first.arrived_at, quorum.is_writing_backlog(), options, &*platform.clock)
                     .await
             }
             _ => drop(timeout_at(first.arrived_at + BACKLOG_BATCH_INTERVAL, pipeline.is_due.notified()).await),
@@ -446,7 +454,7 @@ mod tests {
             pipeline.is_due.notify_one();
         };
         let wait_for_batch = async {
-            pipeline.wait_for_live_batch(start, &options, &TokioClock::new(phase_ms * 1_000_000)).await;
+            pipeline.wait_for_live_batch(start, false, &options, &TokioClock::new(phase_ms * 1_000_000)).await;
             start.elapsed().as_millis()
         };
         tokio::join!(biased; wait_for_batch, submit_urgent_segment).0
@@ -460,5 +468,13 @@ mod tests {
         assert_eq!(measure_wait_ms(2, SMALL_BATCH_BYTES, 100).await, 12);
         assert_eq!(measure_wait_ms(2, 3000, 5).await, 5);
         assert_eq!(measure_wait_ms(2, 3000, 20).await, 20);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_batch_does_not_wait_for_the_shared_tick_beside_backlog() {
+        let (pipelines, options, start) =
+            (Pipelines::new(1).0, ReplicaOptions::new("quarantine".into()), Instant::now());
+        pipelines.0[FIRST_LIVE_PIPELINE].wait_for_live_batch(start, true, &options, &TokioClock::new(2_000_000)).await;
+        assert_eq!(start.elapsed(), options.live_batch_interval);
     }
 }
