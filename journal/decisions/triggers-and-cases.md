@@ -14,7 +14,7 @@ The hard input is a trigger on the steady load's emergency stops, which match 90
 | What a running pass does about a new case | Abort, as for a hold; evaluate it and repeat the shard | Only a case that reaches behind its trigger's limit raises a version, and the pass then evaluates that case alone. Live matches raise nothing |
 | The hold of an overflow case | Grow with every match; the same size limit as any case | The limit. A hold that follows 90 matches a second is the whole site for ever, which is the stop of retention that the quota exists to prevent. The case says which matches are not held |
 | The quota | One number of open cases; also a rate | Both. A small number alone ends the preservation of real collisions if nobody closes cases, and a large one lets a flood export a thousand bundles in its first minutes |
-| When a bundle is replaced | If it has more events; if its coverage is no worse | By coverage. The number of events falls when an upload shows that a robot was elsewhere, and after a restore an empty answer must not replace the only copy |
+| When a bundle is replaced | If it has more events; if its coverage is no worse; if it lacks no saved event; if the cluster still has each saved event that it lacks | By coverage, and then by the last option. The number of events falls when an upload shows that a robot was elsewhere, and coverage alone [lost causes](../bugs/retention/saved-bundle-replaced-without-its-causes.md). An event also leaves an answer when an anchor narrows its time, so the third option would keep outdated bundles |
 | Finding that coverage has improved | Export again; query only the incomplete robots | The query. Switched-off robots leave most cases incomplete for good, and they have no entries to read |
 | Recovery from the mirror | An offline command with the backup; the restored cluster reads the manifests | The cluster. The ordinary commands then work, and the same pass repairs lost copies and deletes outdated ones |
 | Who may name a webhook | An allow-list for everyone; an administrator's URL is allowed by itself | The second. The list would only make an administrator type the destination twice |

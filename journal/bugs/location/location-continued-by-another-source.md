@@ -1,6 +1,6 @@
 # A location still outlived its source
 
-**Found by** a review of the code by a model, and then shown on real processes.
+**Found by** a review of release 0.4.0 by a model.
 
 **Symptom.** A robot was `elsewhere` although its locator had ended. That happened after a restart of the agent beside a second recorder of the same name, after an upgrade of the agent, and on an idle robot whose locator was an unregistered stream. A healthy robot also became `unlocated` when the other recorder of that name exited.
 

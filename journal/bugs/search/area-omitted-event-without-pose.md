@@ -14,6 +14,6 @@
 | The line between the two poses, as in a query | No block's box shows such a line, so the index could skip nothing. An event between two poses outside the area stays outside |
 | The agent copies its last pose into each event | It would sign a pose that nobody has measured, and help no stored event |
 
-**Cost.** A search of an area with coordinates decodes the headers of its candidates twice, and reads up to four more blocks for each run of them. This was not timed.
+**Cost.** A search of an area with coordinates decodes the headers of its candidates twice, and reads up to four more blocks for each run of them. Over 5 s of 400 robots, a count with `--near` took 120 to 161 ms before and 135 to 155 ms after, and a search of one type 113 to 147 ms and 142 to 157 ms. These are medians of three alternating runs of test builds on a loaded machine. Long and archived ranges were not timed.
 
 **Test.** `search_of_an_area_finds_an_event_without_its_own_pose`.
