@@ -181,7 +181,11 @@ async fn align_runs(
     )| async move {
         let (remainders, tombstones) = match &plan {
             Some(plan) => {
-                session.fetcher.fetch_segments(plan).await.map(|fetched| (fetched.segments, fetched.tombstones))?
+                let fetched = session.fetcher.fetch_segments(plan).await?;
+                // The rest of a leaf can have events of the window that were saved after the index lookup.
+                robot.add_defects(fetched.revoked);
+                robot.add_preceding_ranges(fetched.preceding_ranges);
+                (fetched.segments, fetched.tombstones)
             }
             None => Default::default(),
         };

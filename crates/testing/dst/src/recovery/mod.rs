@@ -61,4 +61,6 @@ async fn finish_run(mut driver: Driver<'_>) {
 #[cfg(test)]
 mod lost_replica_tests;
 #[cfg(test)]
+mod revocation_tests;
+#[cfg(test)]
 mod tests;
