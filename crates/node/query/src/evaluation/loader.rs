@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use crate::QueryError;
 use crate::evaluation::session::QuerySession;
 use crate::lookup::expiry::list_expiry_defects;
-use crate::lookup::lost_ranges::has_ambiguous_loss;
+use crate::lookup::lost_ranges::has_unreadable_fork;
 use crate::lookup::messages::ReadRequest;
 use crate::lookup::scope::LookupScope;
 use crate::reading::context_budget::can_stream_entries;
@@ -383,14 +383,15 @@ impl<'a> Loader<'a> {
             // The evaluator takes each request as answered, so a verdict must name the ones that were not.
             if round.evaluator.has_windows() {
                 is_changed |= robot.add_defects(plan.omissions.iter_unreadable().collect());
-                is_changed |= !fetched.is_confirmed && robot.mark_unavailable();
+                let is_unavailable = !fetched.is_confirmed || has_unreadable_fork(&robot.get_record().defects);
+                is_changed |= is_unavailable && robot.mark_unavailable();
             }
         } else {
             Omissions::from_unreadable(&fetched.unreadable).add_to_evidence(&mut evidence);
             evidence.record.unlinked_sequences = Vec::from_iter(BTreeSet::from_iter(unlinked.iter().copied()));
             evidence.record.defects.extend(defects);
             evidence.record.preceding_ranges = fetched.preceding_ranges;
-            evidence.is_available = fetched.is_confirmed && !has_ambiguous_loss(&evidence.record.defects);
+            evidence.is_available = fetched.is_confirmed && !has_unreadable_fork(&evidence.record.defects);
             plan.presence.take().into_iter().for_each(|proof| proof.add_to(&mut evidence));
         }
         let clock_segments = self.take_clock_segments(&plan, &mut fetched.segments);

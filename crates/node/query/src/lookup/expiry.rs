@@ -97,8 +97,11 @@ impl WindowExpiry {
         record: &mut RobotRecord,
     ) {
         let Some(index) = record.chains.iter().position(|other_chain| other_chain.id == chain) else { return };
+        let is_forked = record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
         for &(undated_sequence, Window { from, to }) in &self.spans {
             let from = from.max(match class {
+                // Another branch can have the deleted sequences, so that they leave no hole, or one with other times.
+                StreamClass::Sealed if is_forked => i64::MIN,
                 // Up to its replacement, the holes of a trunk give its spans.
                 StreamClass::Sealed => record.chains.get(index + 1).map_or(i64::MAX, |next| next.registered_at),
                 _ if index > 0 && undated_sequence.is_some() => record.chains[index].registered_at,
@@ -170,4 +173,31 @@ pub(crate) fn list_expiry_defects(mut tombstones: Vec<StoredRecord>) -> Vec<Defe
     };
     let runs = tombstones.chunk_by(|left, right| left.get_summary().range.is_continued_by(&right.get_summary().range));
     runs.map(describe_run).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_format::ChainId;
+    use cbb_storage::testing::TestChain;
+    use serde_json::json;
+
+    use super::*;
+
+    fn create_record(chain: ChainId, is_forked: bool) -> RobotRecord {
+        let fork = DefectRecord { chain, reason: Reason::Fork, first_sequence: 20, last_sequence: 20 };
+        let (chains, defects) = (json!([{"id": chain, "registered_at": 0}]), Vec::from_iter(is_forked.then_some(fork)));
+        let record = json!({"name": "cart", "placements": [], "keys": [], "chains": chains, "defects": defects});
+        serde_json::from_value(record).unwrap()
+    }
+
+    #[test]
+    fn tombstones_of_a_sealed_stream_are_attested_only_beside_a_fork() {
+        let stream = TestChain::generate(1, 10).stream;
+        let expiry = WindowExpiry { spans: vec![(None, Window { from: 3, to: 5 })], ..WindowExpiry::default() };
+        for (is_forked, expected) in [(false, &[][..]), (true, &[(stream.chain, 0, 3, 5)])] {
+            let mut record = create_record(stream.chain, is_forked);
+            expiry.add_to_record(stream, 30, true, &mut record);
+            assert_eq!(record.expired_spans, expected, "is_forked={is_forked}");
+        }
+    }
 }

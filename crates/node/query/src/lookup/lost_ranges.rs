@@ -99,12 +99,11 @@ fn list_extent_spans(summaries: &[Summary], window: Window, policy: &ClockPolicy
     summaries.iter().filter_map(find_span).collect()
 }
 
-/// Returns whether `defects` have a forked chain with both lost and unreadable entries. A `recorder_loss` defect names no
-/// branch, so it would become the reason of another branch's unreadable entries.
-pub(crate) fn has_ambiguous_loss(defects: &[DefectRecord]) -> bool {
-    let has_defect = |chain, reason| defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, reason));
-    let mut unreadable = defects.iter().filter(|defect| defect.reason == Reason::ReplicasUnavailable);
-    unreadable.any(|defect| has_defect(defect.chain, Reason::Fork) && has_defect(defect.chain, Reason::RecorderLoss))
+/// Returns whether `defects` have a forked chain with unreadable entries. A defect names no branch, and only a hole of the
+/// trunk gives a span. So unreadable entries of another branch would have no span, or the reason of other entries.
+pub(crate) fn has_unreadable_fork(defects: &[DefectRecord]) -> bool {
+    let is_forked = |chain| defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
+    defects.iter().any(|defect| defect.reason == Reason::ReplicasUnavailable && is_forked(defect.chain))
 }
 
 impl LostRange {
@@ -140,6 +139,16 @@ mod tests {
 
     use super::*;
     use crate::testing::{collect_sequences, open_store_with};
+
+    #[test]
+    fn unreadable_entries_make_only_a_forked_chain_unavailable() {
+        let create_defect =
+            |chain, reason| DefectRecord { chain: ChainId([chain; 32]), reason, first_sequence: 5, last_sequence: 9 };
+        let unreadable = create_defect(1, Reason::ReplicasUnavailable);
+        assert!(has_unreadable_fork(&[create_defect(1, Reason::Fork), unreadable]));
+        assert!(!has_unreadable_fork(&[create_defect(2, Reason::Fork), unreadable]));
+        assert!(!has_unreadable_fork(&[create_defect(1, Reason::Fork), create_defect(1, Reason::Expired)]));
+    }
 
     #[test]
     fn destroyed_extent_without_a_time_estimate_is_dated_by_the_next_one_of_its_branch() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cbb_control_state::ControlState;
 use cbb_evidence::{DefectRecord, Reason, RobotRecord};
 use cbb_expiry::ChainExpiry;
-use cbb_format::{ChainId, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
+use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 
 use crate::lookup::lost_ranges::iter_lost_ranges;
 use crate::reading::views::StreamViews;
@@ -19,6 +19,8 @@ pub(crate) struct Recovery {
     expired_holes: Vec<DefectRecord>,
     /// As [`RobotRecord::expired_spans`], for such entries of a forked chain. Another branch can have their sequences.
     expired_spans: Vec<(ChainId, u64, i64, i64)>,
+    /// As [`RobotRecord::lost_spans`], for the losses that the robot of a forked chain has declared.
+    lost_spans: Vec<(ChainId, u64, i64, i64)>,
 }
 
 impl Recovery {
@@ -36,10 +38,16 @@ impl Recovery {
             let lost = iter_lost_ranges(state, robot).filter(|range| range.chain == chain).map(|range| range.sequences);
             let expiry = state.expiry_set.get_chain(&chain);
             recovery.add_chain(chain, &lost.collect(), &held, &missing_predecessors, expiry);
-            let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
-            let forks = findings.filter(|finding| finding.kind == FindingKind::Fork && finding.chain == Some(chain));
+            let iter_findings = |kind| {
+                let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
+                findings.filter(move |finding| finding.kind == kind && finding.chain == Some(chain))
+            };
+            let forks = iter_findings(FindingKind::Fork);
             if let Some(fork_sequence) = forks.filter_map(|finding| Some(finding.sequences?.first)).min() {
                 recovery.add_fork(chain, fork_sequence, expiry);
+                // A node submits the loss of an archived object, whose summary dates that loss.
+                let losses = iter_findings(FindingKind::RecorderLoss).filter(|loss| !loss.is_submitted_by_reporter());
+                losses.for_each(|loss| recovery.add_branch_loss(chain, fork_sequence, loss));
             }
         }
         recovery
@@ -50,6 +58,17 @@ impl Recovery {
         let deletions = expiry.get_foreign_deletions();
         if deletions.sequences.overlaps(SequenceRange::new(fork_sequence, u64::MAX)) {
             self.expired_spans.push((chain, fork_sequence, i64::MIN, deletions.received_before));
+        }
+    }
+
+    /// The trunk can be another branch than that of `loss`, and then has no hole for it. The lost entries precede the report.
+    fn add_branch_loss(&mut self, chain: ChainId, fork_sequence: u64, loss: &Finding) {
+        let mut missing = SequenceSet::from_iter(loss.sequences);
+        for &(_, first, last) in self.returned_ranges.iter().filter(|range| range.0 == chain) {
+            missing.remove(SequenceRange::new(first, last));
+        }
+        if missing.overlaps(SequenceRange::new(fork_sequence, u64::MAX)) {
+            self.lost_spans.push((chain, fork_sequence, i64::MIN, loss.reported_at));
         }
     }
 
@@ -81,13 +100,17 @@ impl Recovery {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.returned_ranges.is_empty() && self.expired_holes.is_empty() && self.expired_spans.is_empty()
+        self.returned_ranges.is_empty()
+            && self.expired_holes.is_empty()
+            && self.expired_spans.is_empty()
+            && self.lost_spans.is_empty()
     }
 
     pub(crate) fn add_to_record(&self, record: &mut RobotRecord) {
         record.returned_ranges.extend(&self.returned_ranges);
         record.defects.extend(&self.expired_holes);
         record.expired_spans.extend(&self.expired_spans);
+        record.lost_spans.extend(&self.lost_spans);
     }
 }
 
