@@ -60,6 +60,7 @@ pub async fn check_versions(world: &World) -> Result<(), String> {
 /// Logs what each member holds of each robot, for a replay with `RUST_LOG=cbb_dst=debug`.
 fn log_streams(nodes: &[Arc<Node>]) {
     for node in nodes.iter().filter(|_| tracing::enabled!(tracing::Level::DEBUG)) {
+        tracing::debug!(%node.id, imports = ?Vec::from_iter(node.control.get_state().imports.iter()));
         for robot in node.control.get_state().robots.iter() {
             for stream in node.store.list_streams(robot.id) {
                 let (key, ranges, is_forked) = (stream.key, stream.ranges, stream.is_forked);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_consensus::ControlError;
 use cbb_control_state::{Command, ControlState, ImportCommand, MAX_FINDINGS_PER_ROBOT_AND_KIND, QUORUM_SIZE};
 use cbb_format::{ChainId, Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_protocol::robot::Holdings;
@@ -113,7 +114,8 @@ impl HoleReporter {
             if let Some(command) =
                 self.create_resolution(declaration.robot).filter(|_| declaration.is_current && !has_failed)
             {
-                has_failed = self.node.control.propose(command).await.is_err();
+                has_failed =
+                    !self.commit_findings(declaration.robot).await || self.node.control.propose(command).await.is_err();
             }
             if has_failed {
                 tokio::time::sleep(retry_interval).await;
@@ -128,6 +130,15 @@ impl HoleReporter {
                 return;
             }
         }
+    }
+
+    /// Commits the findings of `robot` that are only in outboxes, and returns whether that succeeded. A node without such
+    /// an outbox would otherwise see neither the wait nor the loss, and call the lost entries `backlog_pending`.
+    async fn commit_findings(&self, robot: RobotId) -> bool {
+        let findings = self.node.control.list_pending_findings(Some(robot)).into_iter();
+        let commands = findings.map(|finding| Command::ReportFinding(Box::new(finding))).collect();
+        let results = self.node.control.propose_all(commands).await;
+        results.iter().all(|result| matches!(result, Ok(_) | Err(ControlError::Refused(_))))
     }
 
     /// Returns the sealed entries that neither the robot nor this node holds, and that no finding names.

@@ -42,6 +42,11 @@ fn is_declared_lost(state: &ControlState, node: NodeId) -> bool {
     state.nodes.get(node).is_some_and(|node| node.status == NodeStatus::Lost)
 }
 
+fn count_loss_declarations(state: &ControlState, node: NodeId) -> usize {
+    let changes = state.nodes.get(node).into_iter().flat_map(|node| &node.status_history);
+    changes.filter(|change| change.status == NodeStatus::Lost).count()
+}
+
 /// Repeats an import of the own disk until it ends. Returns whether it omitted nothing.
 async fn repeat_import(
     node: &Weak<Node>,
@@ -161,13 +166,15 @@ async fn remove_originals(
 /// Imports the own disk once for each import of lost replicas that awaits it.
 ///
 /// A restart can interrupt that import after another disk has ended the wait. It is then repeated, since nothing else ends it.
+/// It is also repeated after each further declaration of the loss, which can restart an import with its earlier name and time.
 pub(crate) async fn watch_lost_replicas(node: Weak<Node>) -> Option<()> {
     let (id, mut states) = node.upgrade().map(|node| (node.id, node.control.subscribe()))?;
     let (mut handled_imports, own_name) = (BTreeSet::new(), format_import_name(RETURN_PURPOSE, id));
     loop {
         let list_imports = |state: &ControlState| {
             let imports = state.imports.iter().filter(|(name, import)| import.awaits_node(id) || *name == own_name);
-            BTreeSet::from_iter(imports.map(|(name, import)| (name.to_owned(), import.started_at)))
+            let loss_count = count_loss_declarations(state, id);
+            BTreeSet::from_iter(imports.map(|(name, import)| (name.to_owned(), import.started_at, loss_count)))
         };
         let state = states.wait_for(|state| !list_imports(state).is_subset(&handled_imports)).await.ok()?.clone();
         handled_imports = list_imports(&state);

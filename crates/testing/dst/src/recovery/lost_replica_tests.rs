@@ -1,17 +1,20 @@
 //! Loses two replicas of one set, at each phase of the shard's move, and expects a pending import.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::operations::MembershipAction;
-use cbb_control_state::{ControlState, Robot};
+use cbb_control_state::{Command, ControlState, ImportCommand, NodeStatus, Robot};
 use cbb_format::NodeId;
 use cbb_platform::MemoryFileSystem;
 
 use super::driver::{Driver, RetentionRule};
+use crate::administration::Disaster;
 use crate::fleet::EVENT_TYPES;
 use crate::network::Cut;
+use crate::question::{Question, Route};
 use crate::run::{Variant, run_schedule};
 use crate::simulation::{RECOVERY_TIMEOUT, Setup, Simulation};
 use crate::truth::format_robot_name;
@@ -202,6 +205,149 @@ fn returned_node_ends_the_import_that_its_restart_interrupted() {
         switch_on_until(first, &|state| state.imports.iter().next().is_none(), &mut driver).await;
     };
     assert_eq!(run_schedule(SEED, Variant::default(), Setup::default(), schedule).violations, [""; 0]);
+}
+
+/// Loses two replicas with the only copies of some events of robot 0. Returns the driver, the window of those events,
+/// and the robot's flash after the first second of that window.
+async fn strand_events(simulation: &mut Simulation) -> (Driver<'_>, RangeInclusive<i64>, MemoryFileSystem) {
+    let (mut driver, _, [first, second, _]) = cut_off_two_replicas(simulation).await;
+    let start = driver.get_time();
+    driver.run_load(Duration::from_secs(1)).await;
+    let image = driver.simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+    driver.run_load(Duration::from_secs(7)).await;
+    let disaster = Disaster { started_at: start, lost_since: i64::MAX, is_declared: true, ..Disaster::default() };
+    driver.lock_truth().administration.disasters.push(disaster);
+    let window = start..=driver.get_time();
+    [first, second].into_iter().for_each(|index| driver.get_server(index).switch_off());
+    for index in [first, second] {
+        driver.change_membership(index, MembershipAction::DeclareLost).await.unwrap();
+    }
+    driver.run_load(Duration::from_secs(8)).await;
+    (driver, window, image)
+}
+
+/// Checks a query of `window` at each running node, `count` times at intervals of 25 ms.
+async fn repeat_queries(driver: &mut Driver<'_>, window: &RangeInclusive<i64>, count: usize) {
+    for _ in 0..count {
+        for server in driver.simulation.world.servers.iter().filter(|server| server.get_node().is_some()) {
+            let mut question = Question::new(Route::QueryFromNode, window.clone());
+            (question.nonce, question.request.selection.robots) = (server.machine.host, vec![format_robot_name(0)]);
+            driver.load.questions.spawn_local(driver.simulation.investigator.clone().check_answer(question));
+        }
+        driver.run_load(Duration::from_millis(25)).await;
+    }
+    driver.run_load(Duration::from_secs(3)).await;
+}
+
+/// Runs `schedule` on eight clusters of six nodes, and returns their violations.
+fn list_violations(schedule: impl AsyncFnOnce(&mut Simulation) + Copy + Send + Sync + 'static) -> Vec<String> {
+    let setup = Setup { has_shared_domains: true, ..Setup::default() };
+    let outcomes = crate::map_in_parallel(0..8, |seed| run_schedule(seed, Variant::default(), setup, schedule));
+    outcomes.into_iter().flat_map(|outcome| outcome.violations).collect()
+}
+
+#[test]
+fn wait_of_a_returned_robot_ends_only_after_its_loss_is_committed() {
+    let schedule = async |simulation: &mut Simulation| {
+        let (mut driver, window, _) = strand_events(simulation).await;
+        driver.simulation.world.fabric.set_cut(Cut::default());
+        repeat_queries(&mut driver, &window, 120).await;
+    };
+    assert_eq!(list_violations(schedule), [""; 0]);
+}
+
+#[test]
+fn loss_stays_named_after_its_robot_forks_from_an_earlier_image() {
+    let schedule = async |simulation: &mut Simulation| {
+        let image = simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+        let (mut driver, window, _) = strand_events(simulation).await;
+        driver.simulation.world.fabric.set_cut(Cut::default());
+        driver.run_load(Duration::from_secs(4)).await;
+        driver.simulation.world.robots[0].restore_image(image).unwrap();
+        driver.simulation.world.robots[0].boot();
+        for _ in 0..10 {
+            repeat_queries(&mut driver, &window, 1).await;
+        }
+    };
+    assert_eq!(list_violations(schedule), [""; 0]);
+}
+
+/// The image has every entry of the survivor, so the survivor sees an unclean restart and no fork.
+#[test]
+#[should_panic(expected = "P1: the stranded robot-0")]
+fn known_issue_loss_is_named_after_its_robot_returns_with_an_image_from_the_partition() {
+    let schedule = async |simulation: &mut Simulation| {
+        let (mut driver, window, image) = strand_events(simulation).await;
+        driver.simulation.world.robots[0].restore_image(image).unwrap();
+        driver.simulation.world.robots[0].boot();
+        driver.simulation.world.fabric.set_cut(Cut::default());
+        driver.run_load(Duration::from_secs(8)).await;
+        repeat_queries(&mut driver, &window, 1).await;
+    };
+    assert_eq!(list_violations(schedule), [""; 0]);
+}
+
+/// The disks of the two replicas have no state of the lost history, and so look like earlier images of those nodes.
+#[test]
+#[should_panic(expected = "an import is pending")]
+fn known_issue_import_of_a_history_ends_although_two_replicas_missed_that_history() {
+    let schedule = async |simulation: &mut Simulation| {
+        let (mut driver, _, [first, second, survivor]) = stop_two_replicas(simulation).await;
+        let (lost_since, nodes) = (driver.get_time(), (0..6).filter(|index| ![first, second].contains(index)));
+        let images = nodes.map(|index| (index, driver.get_server(index).take_image(0))).collect();
+        driver.run_load_until(async |driver| driver.revoke_robot(1).await.ok_or("no revocation".to_owned())).await;
+        driver.run_load(Duration::from_secs(1)).await;
+        driver.install_images(images, lost_since);
+        for index in [first, second] {
+            let disk = driver.get_server(index).machine.disk.copy_after_power_loss(0);
+            driver.abandoned_disks.push(disk);
+        }
+        (0..6).for_each(|index| driver.get_server(index).switch_on());
+        let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).collect();
+        driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+        driver.run_load(Duration::from_secs(10)).await;
+        driver.repair_cluster().await;
+        driver.run_load(Duration::from_secs(10)).await;
+        if let Some(import) = get_member_state(&mut driver, survivor).imports.iter().next() {
+            driver.simulation.report_violation(format!("an import is pending: {import:?}"));
+        }
+    };
+    assert_eq!(run_schedule(SEED, Variant::default(), Setup::default(), schedule).violations, [""; 0]);
+}
+
+/// Each node that was told of a loss proposes the declaration, and a proposal from a partition can commit after the return.
+async fn repeat_declarations_after_return(simulation: &mut Simulation) {
+    let (mut driver, robot, [first, second, survivor]) = stop_two_replicas(simulation).await;
+    let (control, time) = (driver.get_server(survivor).get_node().unwrap().control.clone(), driver.get_time());
+    let create_declaration = |index: usize| {
+        let node = NodeId(index as u32 + 1);
+        let change = Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor: "administrator".into() };
+        [change, Command::Import(ImportCommand::AwaitLostReplicas { node, time })]
+    };
+    let hosts = driver.simulation.world.robots.iter().map(|robot| robot.machine.host).collect();
+    driver.simulation.world.fabric.set_cut(Cut { hosts, is_rejecting: true, ..Cut::default() });
+    [first, second].into_iter().for_each(|index| driver.get_server(index).switch_on());
+    driver.run_load(Duration::from_secs(5)).await;
+    let (shard, mut states) = (control.get_state().get_robot_shard(robot.id).unwrap().clone(), control.subscribe());
+    for _ in 0..2 {
+        // The planner moves the shard away from the lost nodes, which the second declaration must find as its replicas.
+        let expected_epoch = control.get_state().shards.get(shard.id).unwrap().epoch;
+        let replicas = Command::SetShardReplicas { shard: shard.id, expected_epoch, replicas: shard.replicas };
+        driver.run_load_during(RECOVERY_TIMEOUT, control.propose(replicas)).await;
+        let declarations = control.propose(Command::Atomic([first, second].map(create_declaration).concat()));
+        driver.run_load_during(RECOVERY_TIMEOUT, declarations).await.unwrap().unwrap();
+        assert!(control.get_state().imports.has_robot(&robot));
+        let end = states.wait_for(|state| state.imports.iter().next().is_none());
+        if driver.run_load_during(Duration::from_secs(30), end).await.is_none() {
+            driver.simulation.report_violation(format!("an import is pending: {:?}", control.get_state().imports));
+        }
+    }
+}
+
+#[test]
+fn returned_node_imports_its_disk_again_after_a_repeated_declaration() {
+    let outcome = run_schedule(SEED, Variant::default(), Setup::default(), repeat_declarations_after_return);
+    assert_eq!(outcome.violations, [""; 0]);
 }
 
 #[test]
