@@ -48,28 +48,41 @@ pub(super) fn register_handler(node: &Arc<Node>) {
         };
         node.history.archive.import_entries().await.map_err(|error| error.to_string())?;
         let mut slices = SlicedQuery::new(&node, convert_hold(&node.control.get_state(), &hold));
+        let mut unread_robots = BTreeSet::new();
         while let Some(result) = slices.run_next().await? {
-            let spans = result.get_answer().get_summary().incomplete.iter();
-            let expired = spans.filter(|span| span.reason == Reason::Expired || lacks_expired_entries(&node, span));
-            robots.extend(expired.map(|span| span.robot.clone()));
+            for span in &result.get_answer().get_summary().incomplete {
+                let [expired_count, missing_count] = count_expired_entries(&node, span);
+                if span.reason == Reason::Expired || missing_count > 0 {
+                    robots.insert(span.robot.clone());
+                } else if span.reason == Reason::ReplicasUnavailable && expired_count > 0 {
+                    unread_robots.insert(span.robot.clone());
+                }
+            }
         }
-        Ok(robots)
+        match unread_robots.difference(&robots).next() {
+            Some(robot) => Err(format!("robot {robot} has expired entries, and too few of its replicas answered")),
+            None => Ok(robots),
+        }
     });
 }
 
-/// Returns whether this replica lacks expired entries that can be in `span`. After a restore, the expiry set can
-/// name entries that are only on a disk which is not imported yet.
-fn lacks_expired_entries(node: &Node, span: &Incomplete) -> bool {
+/// Returns the number of expired entries that can be in `span`, and the number of those that this replica lacks. After a
+/// restore, the expiry set can name entries that are only on a disk which is not imported yet. Both are 0 on other nodes.
+fn count_expired_entries(node: &Node, span: &Incomplete) -> [u64; 2] {
     let state = node.control.get_state();
     let is_replica = |id| state.get_robot_shard(id).is_some_and(|shard| shard.replicas.contains(&node.id));
-    let Some(robot) = state.robots.get_by_name(&span.robot).filter(|robot| is_replica(robot.id)) else { return false };
-    let streams = node.store.list_streams(robot.id);
-    robot.chains.iter().any(|chain| {
+    let Some(robot) = state.robots.get_by_name(&span.robot).filter(|robot| is_replica(robot.id)) else { return [0; 2] };
+    let (streams, mut expired_count, mut missing_count) = (node.store.list_streams(robot.id), 0, 0);
+    for chain in &robot.chains {
         let ranges = streams.iter().filter(|stream| stream.key.chain == chain.id).flat_map(|stream| &stream.ranges);
         let held = SequenceSet::from_iter(ranges.map(|range| range.sequences));
-        let mut expired = state.expiry_set.get_chain(&chain.id).get_ranges().iter();
-        expired.any(|ranges| ranges.received_before > span.from && !ranges.sequences.subtract(&held).is_empty())
-    })
+        let expired = state.expiry_set.get_chain(&chain.id).get_ranges().iter();
+        for ranges in expired.filter(|ranges| ranges.received_before > span.from) {
+            expired_count += ranges.sequences.get_count();
+            missing_count += ranges.sequences.subtract(&held).get_count();
+        }
+    }
+    [expired_count, missing_count]
 }
 
 /// Returns the robots of the committed `hold` that any replica calls expired. It fails unless a majority of

@@ -173,6 +173,39 @@ fn hold_names_the_robots_whose_expired_payloads_are_not_imported_yet() {
     assert_eq!(outcome.violations, [""; 0]);
 }
 
+/// The replicas hold the tombstones, and no query reads them until the replicas have recovered.
+#[test]
+fn hold_during_the_recovery_of_its_replicas_names_the_expired_robots_or_fails() {
+    let schedule = async |simulation: &mut Simulation| {
+        let mut driver = Driver::new(simulation, false);
+        (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.0);
+        driver.retention_rule = Some(RetentionRule { event_type: None, max_age_seconds: 1 });
+        driver.run_load(Duration::from_secs(3)).await;
+        let window = driver.get_time()..=driver.get_time() + NANOSECONDS_PER_SECOND;
+        driver.run_load(Duration::from_secs(6)).await;
+        driver.apply_retention().await.unwrap();
+        driver.run_load(Duration::from_secs(1)).await;
+        let (backup_time, backup) = (driver.get_time(), driver.take_backup().await.unwrap());
+        driver.restore_cluster(&backup, backup_time, &[2], &[]).await;
+        for index in 0..12 {
+            if driver.hold_window(window.clone(), format!("case-{index}")).await.is_some() {
+                let kind = driver.lock_truth().administration.admin_requests.last().unwrap().kind.clone();
+                let AdminRequestKind::Hold { expired_robots, .. } = kind else { unreachable!("it is a hold") };
+                if (0..3).any(|robot| !expired_robots.contains(&format_robot_name(robot))) {
+                    driver.simulation.report_violation(format!("hold {index} names only {expired_robots:?}"));
+                }
+            }
+            driver.run_load(Duration::from_millis(150)).await;
+        }
+    };
+    for outcome in crate::map_in_parallel(0..6, |seed| {
+        run_schedule(seed, Variant::default(), Setup { has_archive: seed % 2 == 0, ..Setup::default() }, schedule)
+    }) {
+        assert_eq!(outcome.violations, [""; 0], "seed={}", outcome.seed);
+        assert!(outcome.counts["holds"] > 0, "seed={}", outcome.seed);
+    }
+}
+
 /// A rolled-back cluster can split a shard, and give its recorder robot the id that a robot has in the restored state.
 #[test]
 fn recorder_chain_under_the_id_of_a_robot_leaves_that_robot_complete() {
