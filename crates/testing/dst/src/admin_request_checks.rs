@@ -121,8 +121,12 @@ impl AnswerCheck<'_> {
             // The limit "late copy": a robot resends what a disaster has stranded, or a removed node hands it off.
             // A robot can also resend a deleted event. A disaster can lose the expiry that withholds the copy, or pause its deletion.
             let is_deleted_copy = self.truth.can_lack_header(event) && !administration.disasters.is_empty();
-            let can_be_resent =
-                administration.has_hand_off || self.truth.is_stranded(event, self.asked_at) || is_deleted_copy;
+            // The current disks have what they acknowledged after a disaster, and a member has what one removed node had.
+            let can_lack_receipt = administration.iter_open_disasters(self.asked_at).any(|disaster| {
+                disaster.is_declared || event.saved_at <= Some(disaster.started_at + CLUSTER_TIME_ERROR_NS)
+            });
+            let can_be_handed_off = administration.has_hand_off && !administration.disasters.is_empty();
+            let can_be_resent = can_be_handed_off || can_lack_receipt || is_deleted_copy;
             let is_later =
                 |time| can_be_resent || event.saved_at.is_none_or(|saved_at| saved_at > time - CLUSTER_TIME_ERROR_NS);
             if is_marked && !revocations.clone().any(|admin_request| is_later(admin_request.requested_at)) {
@@ -157,9 +161,11 @@ impl AnswerCheck<'_> {
                                 .iter()
                                 .any(|earlier| earlier.started_at <= disaster.lost_since && earlier.can_lose(admin_request)))
                 });
-                (is_open || is_held)
-                    && known_at >= disaster.lost_since
-                    && administration.iter_passes().any(|pass| disaster.can_lose(pass))
+                let mut lost_passes =
+                    administration.iter_passes().filter(|pass| disaster.can_lose(pass) && pass.requested_at <= known_at);
+                // The limit "lost expiry": the archive has the expiries of a pass that has reported its success.
+                let is_archived = |pass: &AdminRequest| disaster.has_archive && pass.confirmed_at.is_some();
+                known_at >= disaster.lost_since && lost_passes.any(|pass| is_held || (is_open && !is_archived(pass)))
             })
         };
         let revived = administration.expired_events.iter().find(|(index, known_at)| {

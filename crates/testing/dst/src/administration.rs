@@ -54,6 +54,8 @@ pub struct Disaster {
     pub lost_since: i64,
     /// Whether the operator has declared the disks lost, so that the cluster knows whose events it lacks.
     pub is_declared: bool,
+    /// Whether the cluster has an archive, which no disaster affects.
+    pub has_archive: bool,
     /// Whether two or more voters returned to earlier disks in a cluster without an archive. The other voters can lack a
     /// committed change, and no node can tell that until it reaches a node, a witness or a robot that saw the change.
     pub is_undetectable: bool,

@@ -173,14 +173,14 @@ impl AnswerCheck<'_> {
             self.was_saved(event) || !(self.truth.has_abandoned_history(robot) || self.can_lack_chain(event))
         };
         // The open end of a revoked key's chain also stands for the deleted entries in it.
-        let is_deletion = |reason| {
-            reason == Reason::Expired || (reason == Reason::NotSealed && self.truth.administration.is_revoked(robot))
+        let is_deletion = |reason, event: &TrueEvent| {
+            reason == Reason::Expired || (reason == Reason::NotSealed && self.truth.can_follow_revocation(event))
         };
         let is_named = |event: &TrueEvent| {
             let can_lack = |span: &MissingSpan| {
                 !self.was_saved(event)
                     || span.reason == Reason::ReplicasUnavailable
-                    || (is_deletion(span.reason) && self.truth.can_lack_header(event))
+                    || (is_deletion(span.reason, event) && self.truth.can_lack_header(event))
             };
             // Spans are clipped to the window, and the pose in force can be older.
             let time = event.time.max(summary.from);

@@ -152,6 +152,16 @@ impl Truth {
         event.saved_at.is_some() && !self.can_lack_header(event) && !is_revoked
     }
 
+    /// Returns whether the cluster can have received `event` after the revocation of its key. After a disaster, the
+    /// only copy of an earlier event can be one that its robot has sent again.
+    pub fn can_follow_revocation(&self, event: &TrueEvent) -> bool {
+        self.administration.admin_requests.iter().any(|admin_request| {
+            self.administration.revokes_robot(admin_request, event.robot)
+                && (event.saved_at > Some(admin_request.requested_at - CLUSTER_TIME_ERROR_NS)
+                    || !self.administration.disasters.is_empty())
+        })
+    }
+
     /// Returns whether `robot` has left a history behind, whose end it never uploaded.
     pub fn has_abandoned_history(&self, robot: usize) -> bool {
         self.restored_robots.contains(&robot) || self.administration.replaced_robots.contains(&robot)

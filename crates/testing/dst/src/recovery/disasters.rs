@@ -65,7 +65,8 @@ impl Driver<'_> {
     }
 
     fn record_disaster(&self, lost_since: i64, change: impl FnOnce(&mut Disaster)) {
-        let mut disaster = Disaster { started_at: self.get_time(), lost_since, ..Disaster::default() };
+        let has_archive = self.simulation.services.archive.is_some();
+        let mut disaster = Disaster { started_at: self.get_time(), lost_since, has_archive, ..Disaster::default() };
         change(&mut disaster);
         tracing::info!(?disaster);
         let mut truth = self.lock_truth();
