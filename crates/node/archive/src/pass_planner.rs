@@ -270,6 +270,9 @@ impl PassPlanner {
                 }
             }
         }
+        if plan.as_ref().is_some_and(|plan| plan.can_date) {
+            hot_ranges.extend(self.list_undated_ranges(stream, &hot_ranges).await?);
+        }
         hot_ranges.retain(|_| pass.selected_objects.is_none());
         for (branch, sequences) in hot_ranges {
             for part in self.split_hot_range(stream, branch, sequences).await? {
@@ -283,6 +286,28 @@ impl PassPlanner {
             }
         }
         Ok(units)
+    }
+
+    /// Returns the hot blocks of `stream` outside `moved_ranges` that have no receipt. Only an extent has a date, so they
+    /// would otherwise start to age when their predecessor expires.
+    async fn list_undated_ranges(
+        &self,
+        stream: StreamKey,
+        moved_ranges: &[(u32, SequenceRange)],
+    ) -> Result<Vec<(u32, SequenceRange)>, ArchiveError> {
+        let (store, mut ranges) = (&self.node.store, Vec::new());
+        for (branch, sequences) in store.list_hot_ranges(&stream, Timestamp::MAX).await? {
+            let (mut undated, mut rest) = (SequenceSet::default(), Some(sequences));
+            while let Some(searched) = rest
+                && let Some(block) = store.find_hot_block_after(&stream, branch, searched, Timestamp::MAX - 1).await?
+            {
+                block.range.sequences.intersect(&sequences).into_iter().for_each(|range| undated.insert(range));
+                rest = SequenceRange::new(block.range.sequences.last + 1, u64::MAX).intersect(&sequences);
+            }
+            moved_ranges.iter().filter(|moved| moved.0 == branch).for_each(|moved| undated.remove(moved.1));
+            ranges.extend(undated.get_ranges().iter().map(|&range| (branch, range)));
+        }
+        Ok(ranges)
     }
 
     /// Splits the hot `sequences` of `branch` before each block that arrived over [`MAX_EXTENT_SPAN_NS`] after the first dated

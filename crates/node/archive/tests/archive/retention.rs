@@ -286,6 +286,42 @@ async fn backlog_does_not_expire_with_the_live_records_that_overtook_it() {
     }
 }
 
+/// Returns a node with one hot block for each of `records`.
+async fn open_hot_node(cluster: SingleShard, records: Vec<StoredRecord>) -> (Store, Archive) {
+    let (store, archive) = open_memory_node_in(cluster).await;
+    for record in records {
+        insert_record(&store, record).await;
+        store.flush().await.unwrap();
+    }
+    (store, archive)
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_record_behind_an_unexpired_one_ages_from_the_first_pass() {
+    let (cluster, chain) = (SingleShard::default(), TestChain::generate(0, 40));
+    cluster.confirmed_time.set(chain.time + DAY_NS).unwrap();
+    let unconfirmed = set_receipt(chain.build_record(10, 19), Timestamp::MAX);
+    let unexpired = set_receipt(chain.build_record(0, 9), chain.time + 9 * DAY_NS);
+    let (store, archive) = open_hot_node(cluster, vec![unexpired, unconfirmed]).await;
+    for (cutoff, expected) in [(chain.time, (0, 19)), (chain.time + 2 * DAY_NS, (0, 9))] {
+        archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap();
+        assert_eq!(list_runs(&store, &chain, has_payloads).await, [expected], "cutoff={cutoff}");
+    }
+}
+
+/// A robot that has lost its acknowledgements in a restart sends those entries again, in one segment with its backlog.
+#[tokio::test(start_paused = true)]
+async fn resent_segment_does_not_postpone_the_expiry_of_its_hot_originals() {
+    let (cluster, chain) = (SingleShard::default(), TestChain::generate(0, 40));
+    let set = cluster.expiry_set.clone();
+    let resent = set_receipt(chain.build_record(10, 39), chain.time + 9 * DAY_NS);
+    let records = vec![chain.build_record(0, 9), chain.build_record(10, 19), chain.build_record(20, 29), resent];
+    let (_store, archive) = open_hot_node(cluster, records).await;
+    archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+    let expired = set.lock().get_chain(&chain.stream.chain).list_sequences();
+    assert_eq!(expired.get_ranges(), [cbb_format::SequenceRange::new(0, 29)]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn hold_with_lost_entries_keeps_their_sequences_from_expiring_on_another_branch() {
     let cluster = SingleShard::default();
