@@ -8,6 +8,6 @@
 
 **Fix.** The file also has the locator's session, its failure, and whether another source has shared its name. A shared name continues no location. A missing file, or one without locators, stands for a failed locator, so each first run now writes the file. A stream has the same timeout as any source.
 
-**Cost.** A stream that reports a zone and ends without `announce_exit` or `flush` locates an idle robot for 5 s, where it did so until the next event. After an upgrade from 0.3.1 or earlier, a robot is `unlocated` until its next report. So is one whose locator shares its name, after each reboot. A location that 0.4.0 has already inherited from an earlier release stays in force.
+**Cost.** A stream that reports a zone and ends without `announce_exit` or `flush` locates an idle robot for 5 s, where it did so until the next event. After an upgrade from 0.3.1 or earlier, or from a run of 0.4.0 that wrote no `sources.json`, a robot is `unlocated` until its next report. So is one whose locator shares its name, after each reboot. A location that 0.4.0 has already inherited from an earlier release stays in force, and so does that of a stream which ended under 0.4.0, until the next event.
 
 **Test.** `source_of_the_same_name_does_not_continue_a_location_after_a_restart` and the four tests after it.

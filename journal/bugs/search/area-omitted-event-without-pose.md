@@ -16,4 +16,6 @@
 
 **Cost.** A search of an area with coordinates decodes the headers of its candidates twice, and reads up to four more blocks for each run of them. Over 5 s of 400 robots, a count with `--near` took 120 to 161 ms before and 135 to 155 ms after, and a search of one type 113 to 147 ms and 142 to 157 ms. These are medians of three alternating runs of test builds on a loaded machine. Long and archived ranges were not timed.
 
+**Still open.** A later test found two variants. The index does not tell a bridge's vehicles apart, so another vehicle's pose can hide or replace the neighbouring one. A search also ignores a location from `cbb robot locate`.
+
 **Test.** `search_of_an_area_finds_an_event_without_its_own_pose`.
