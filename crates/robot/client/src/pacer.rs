@@ -194,6 +194,8 @@ pub(crate) struct Pacer {
     /// When the latest answered probe was sent.
     probe_sent_at: Option<Instant>,
     is_probe_requested: bool,
+    /// The robot's own scheduling delay during that probe.
+    local_delay: Duration,
     jitter_filter: JitterFilter,
 
     limit: Option<NonZeroU64>,
@@ -212,6 +214,7 @@ impl Pacer {
             queueing_delay: Duration::ZERO,
             probe_sent_at: None,
             is_probe_requested: false,
+            local_delay: Duration::ZERO,
             jitter_filter: JitterFilter::default(),
             limit,
             urgent_limit_bucket: Bucket(now),
@@ -306,6 +309,11 @@ impl Pacer {
         !self.is_probe_requested && self.queueing_delay < SPARE_CAPACITY_DELAY
     }
 
+    /// Whether backlog is being sent, and the latest probe has met a longer queue than ordinary backlog causes.
+    pub fn is_above_target(&self) -> bool {
+        !self.windows.is_empty() && self.queueing_delay > TARGET_DELAY
+    }
+
     /// Returns the latest round trip.
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip
@@ -320,7 +328,7 @@ impl Pacer {
     /// which the robot did not run the lane.
     pub fn add_round_trip(&mut self, round_trip: Duration, local_delay: Duration, now: Instant) {
         let sent_at = now.checked_sub(round_trip).unwrap_or(now);
-        (self.probe_sent_at, self.is_probe_requested) = (Some(sent_at), false);
+        (self.probe_sent_at, self.is_probe_requested, self.local_delay) = (Some(sent_at), false, local_delay);
         let base_round_trip = self.base_round_trip.add_sample(round_trip, now);
         let round_trip = round_trip.saturating_sub(local_delay).max(base_round_trip);
         (self.queueing_delay, self.round_trip) = (round_trip - base_round_trip, round_trip);
@@ -349,7 +357,10 @@ impl Pacer {
     /// Returns the bytes that one write of `slot` may carry.
     pub fn get_burst_bytes(&self, slot: usize) -> usize {
         let rate = self.windows.get(&slot).map_or(MIN_RATE, |window| window.get_pacing_rate(self.round_trip));
-        (rate.min(self.limit.map_or(f64::INFINITY, |limit| limit.get() as f64)) * BURST_TIME.as_secs_f64()) as usize
+        // A connection that runs late would otherwise never use enough of its window for that to grow.
+        let burst_bytes = rate * BURST_TIME.max(self.local_delay).as_secs_f64();
+        burst_bytes.min(self.limit.map_or(f64::INFINITY, |limit| limit.get() as f64 * BURST_TIME.as_secs_f64()))
+            as usize
     }
 
     pub fn consume_backlog_bytes(&mut self, slot: usize, byte_count: usize, now: Instant) {

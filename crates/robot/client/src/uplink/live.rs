@@ -270,6 +270,14 @@ impl LiveLane {
             }
             // A handshake costs the cluster as much as hundreds of events.
             [Some(primary), _] if primary.is_severely_overloaded() => Demand::None,
+            // Only a second link can show that the delay is this node's, and not that of the robot's link.
+            [Some(primary), None]
+                if self.shared.config.options.standby_connection
+                    && primary.credit.is_none()
+                    && self.shared.pacer.lock().is_above_target() =>
+            {
+                Demand::Primary
+            }
             [_, None] if self.shared.config.options.standby_connection => Demand::Standby,
             links if links.iter().flatten().all(|link| self.get_rank(&link.node) != Some(0)) => Demand::Preferred,
             _ => Demand::None,
