@@ -42,6 +42,8 @@ const MIN_CLOCK_STEP_INTERVAL_NS: i64 = 1_000_000;
 const MAX_EVENTS_PER_PASS: usize = 4_096;
 /// Drift beyond which the recorder's estimated intervals do not hold.
 const DRIFT_BOUND_PPM: f64 = 200.0;
+/// A status of every robot in each round of progress took a quarter of a worker with 2,500 robots.
+const BACKLOG_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The robot library, in the state that the robot is in.
 pub(super) enum Recorder {
@@ -129,6 +131,8 @@ pub struct SimulatedRobot {
     pub(super) cross_partition_citation_count: u64,
     history_event_count: u64,
     backlog_bytes: u64,
+    /// The latest reading of the robot's backlog bytes for the progress line, and its time.
+    backlog_sample: Option<(tokio::time::Instant, u64)>,
     /// Bytes sent before run time 0, once that has come.
     history_sent_bytes: Option<u64>,
 }
@@ -184,6 +188,7 @@ impl SimulatedRobot {
             cross_partition_citation_count: 0,
             history_event_count: 0,
             backlog_bytes: 0,
+            backlog_sample: None,
             history_sent_bytes: None,
             world: world.clone(),
         };
@@ -360,8 +365,13 @@ impl SimulatedRobot {
     /// Returns the robot's part of the fleet's progress.
     pub fn get_progress(&mut self) -> Progress {
         let is_reachable = self.is_link_up && !matches!(self.recorder, Recorder::PoweredOff);
+        self.backlog_sample.take_if(|(time, _)| time.elapsed() >= BACKLOG_SAMPLE_INTERVAL);
         let backlog_bytes = match &self.recorder {
-            Recorder::Online(robot) if is_reachable => robot.get_status().backlog_bytes,
+            Recorder::Online(robot) if is_reachable => {
+                self.backlog_sample
+                    .get_or_insert_with(|| (tokio::time::Instant::now(), robot.get_status().backlog_bytes))
+                    .1
+            }
             _ => 0,
         };
         let state = self.acknowledgements.lock_state();
