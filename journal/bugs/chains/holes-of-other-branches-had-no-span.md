@@ -12,7 +12,7 @@
 - Deleted entries at the end of a shorter branch, or before an entry with wide bounds. The evaluator infers such a span from the neighbouring entries of all branches, and chose none or the wrong one.
 
 **Fix.** A forked chain with unreadable entries is `replicas_unavailable` for the window. For a declared loss after the fork that has not returned, the record attests a `lost_spans` entry
-from the fork to the report. It also attests the times of each tombstone of a forked chain in `expired_spans`. Spans for the holes of every branch would be narrower, but both verifiers would need a new rule.
+from the fork to the report. It also attests the times of each tombstone of a forked chain in `expired_spans`, even if only the replies show the fork and it has no finding yet. Spans for the holes of every branch would be narrower, but both verifiers would need a new rule.
 
 **Cost.** These spans are wider than the missing entries. They lie in a window in which the robot is `fork` already, or shortly before it.
 

@@ -88,16 +88,19 @@ impl WindowExpiry {
     }
 
     /// States this of `stream` in `record`, which has the defects of its findings. The chain's sealed entries precede `sealed_end`.
+    /// `has_conflict` is whether the replies show several branches: a fork has no finding while the control plane is down.
     /// `is_window_expired` is whether any stream of the robot [`Self::overlaps_window`].
     pub(crate) fn add_to_record(
         &self,
         StreamKey { chain, class, .. }: StreamKey,
         sealed_end: u64,
+        has_conflict: bool,
         is_window_expired: bool,
         record: &mut RobotRecord,
     ) {
         let Some(index) = record.chains.iter().position(|other_chain| other_chain.id == chain) else { return };
-        let is_forked = record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
+        let is_forked =
+            has_conflict || record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
         for &(undated_sequence, Window { from, to }) in &self.spans {
             let from = from.max(match class {
                 // Another branch can have the deleted sequences, so that they leave no hole, or one with other times.
@@ -194,10 +197,13 @@ mod tests {
     fn tombstones_of_a_sealed_stream_are_attested_only_beside_a_fork() {
         let stream = TestChain::generate(1, 10).stream;
         let expiry = WindowExpiry { spans: vec![(None, Window { from: 3, to: 5 })], ..WindowExpiry::default() };
-        for (is_forked, expected) in [(false, &[][..]), (true, &[(stream.chain, 0, 3, 5)])] {
-            let mut record = create_record(stream.chain, is_forked);
-            expiry.add_to_record(stream, 30, true, &mut record);
-            assert_eq!(record.expired_spans, expected, "is_forked={is_forked}");
+        let spans = &[(stream.chain, 0, 3, 5)][..];
+        for (has_finding, has_conflict, expected) in
+            [(false, false, &[][..]), (true, false, spans), (false, true, spans)]
+        {
+            let mut record = create_record(stream.chain, has_finding);
+            expiry.add_to_record(stream, 30, has_conflict, true, &mut record);
+            assert_eq!(record.expired_spans, expected, "has_finding={has_finding}, has_conflict={has_conflict}");
         }
     }
 }

@@ -70,7 +70,7 @@ pub(crate) struct Omissions {
     /// The entries that the archive did not serve, and whether each range has retained ones.
     unreadable: Vec<(DefectRecord, bool)>,
     /// The arguments of [`WindowExpiry::add_to_record`].
-    expiries: Vec<(StreamKey, u64, WindowExpiry)>,
+    expiries: Vec<(StreamKey, u64, bool, WindowExpiry)>,
     /// As [`cbb_evidence::RobotRecord::lost_spans`].
     lost_spans: std::collections::BTreeSet<(ChainId, u64, i64, i64)>,
     pub(crate) recovery: Recovery,
@@ -127,8 +127,8 @@ impl Omissions {
         evidence.record.defects.extend(&self.undated);
         evidence.record.defects.extend(self.iter_unreadable());
         let is_window_expired = self.expiries.iter().any(|(.., expiry)| expiry.overlaps_window());
-        for (stream, end, expiry) in &self.expiries {
-            expiry.add_to_record(*stream, *end, is_window_expired, &mut evidence.record);
+        for (stream, end, has_conflict, expiry) in &self.expiries {
+            expiry.add_to_record(*stream, *end, *has_conflict, is_window_expired, &mut evidence.record);
         }
         self.recovery.add_to_record(&mut evidence.record);
         evidence.record.lost_spans.extend(&self.lost_spans);
@@ -261,6 +261,7 @@ impl RobotPlan {
                 plan.omissions.expiries.push((
                     *stream,
                     sealed.map_or(0, |(_, ranges)| ranges.get_end_sequence()),
+                    views.find_first_conflict().is_some(),
                     expiry,
                 ));
             }
