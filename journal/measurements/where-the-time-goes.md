@@ -304,3 +304,7 @@ rate, and no specification of a link. The CPU's floor is 430 core-seconds, or 2 
 ### Between
 
 **The question.** On one machine, the changes for slow nodes end both collapses. Do they at full size, where the delays are the hosts', and what do they cost the live p99?
+
+### After
+
+**The questions.** What do all changes together gain over 0.4.0 on the same machines, with and without slow servers? Do 75 servers now keep the large fleet within the limits, with a clean audit?
