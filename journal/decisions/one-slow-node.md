@@ -63,6 +63,24 @@ A starved replica is asked last for margins and parts.
 - We expected the median to prevent hedges in any general overload. But a node that plans is busier than its peers: with 48 nodes on six cores, 38 of 100 admitted exports asked for one. A site with a queue now has none.
 - With a threshold of one core, healthy nodes hedged at 0.8, where the repetition cannot win.
 
+**Measurements.** In the simulation, one node's query jobs take up to 600 ms while its heartbeats are on time. The p90 and p99 fell from 2,372 and 4,477 ms to 306 and 530 ms; healthy, the p99 is about 350 ms.
+
+On real processes, five nodes had two cores each, and 300 robots uploaded. Eight busy loops shared one node's cores. Each run had 30 exports of about 40 robots. The development builds ran alternately, on a loaded machine.
+
+| Median; p90; worst, in ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Healthy, before | 295; 395; 441 | 346; 403; 507 | 353; 521; 538 |
+| Healthy, after. No export was repeated | 299; 433; 592 | 358; 436; 597 | 423; 616; 959 |
+| One starved node, before | 1,002; 2,683; 3,465 | 861; 2,670; 3,462 | 725; 2,052; 2,689 |
+| One starved node, after | 714; 1,407; 1,548 | 988; 1,982; 2,799 | 792; 1,504; 2,111 |
+
+**The target of twice the healthy tail and 1 s is missed.** The median stays at about twice the healthy one, so the exports that other nodes plan still wait for the starved replica; in which step is not traced.
+The healthy runs were slower after the change in all three pairs, by 1% to 20% at the median. Whether that is a cost or the machine's load is not known.
+
+`gray-node.toml`, with one slow disk, does not starve a node. Its worst exports took 503, 969 and 2,516 ms before, and 532, 1,953 and 1,217 ms after. A full run of CI shared the machine with the last two pairs.
+
+The test of packet loss depends on its schedule. Its p90 was 345 ms before these changes, 477 ms with them on one base, which fails its limit of 450 ms, and 326 ms on the next base.
+
 ## Open
 
 - Packet loss misses the target of twice the healthy p99, and a slow processor is just above it. The likely cause is a request that the slow node plans: it waits for other nodes, so its

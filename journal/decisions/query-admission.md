@@ -93,3 +93,12 @@ The changes were measured only together.
 | After | 0.88 to 0.44; 2.3 | 0.54 to 0.38; 1.4 | 0.82 to 0.50; 1.9 |
 
 The ratio fell from between 6.3 and 15.7 to between 1.4 and 2.0. The cost to the large exports was not measured. One user's small export still waits behind that user's own large ones.
+
+## Why many readers leave half of the cores idle
+
+In `many-readers.toml`, the site's 24 replicas are the first 24 nodes, and those are pinned to three of the six cores. In 20 s of overload, the nodes of each core used 20.0, 14.9, 15.2, 4.1, 4.1 and 3.8 core-seconds.
+So the busiest core was saturated, and the threshold of 5 ms was not too strict. Goodput did not collapse: the development builds answered 40 exports before the changes above and 43 after, at an even rate, in one run each on a loaded machine.
+No run measured the capacity just below the overload, so 90% of it is still not shown directly.
+
+The simulator's audit was also run beside 36 readers of a site of 1,500 robots, on three nodes that shared two cores, with release 0.4.0. The nodes refused 80 of those readers' 96 exports in 70 s. The audit waited, and read all 1.5 million events.
+That run named no robot `replicas_unavailable`, so [the wait for a busy replica](../bugs/queries/busy-replica-was-unavailable.md) is shown only in the simulation.

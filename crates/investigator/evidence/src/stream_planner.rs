@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cbb_causality::{ClockPolicy, EntryTime, EventRegion, estimate_end_times};
+use cbb_causality::{ClockPolicy, EntryTime, EventRegion, Interval, estimate_end_times};
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
     DecodedSegment, FormatError, NANOSECONDS_PER_SECOND, NameHash, RecordMetadata, Segment, SequenceRange, SequenceSet,
@@ -72,8 +72,7 @@ impl StreamPlanner {
         records: Vec<RecordMetadata>,
         saved: &SequenceSet,
     ) -> Self {
-        let (times, window) =
-            (estimate_end_times(records.iter().map(|record| &record.summary), policy), criteria.window);
+        let (times, window) = (estimate_record_times(&records, policy), criteria.window);
         let is_inside = |time: EntryTime| {
             time.basis == TimeBasis::Estimated
                 && window.from < time.interval.earliest
@@ -242,6 +241,25 @@ impl StreamPlanner {
         }
         pages
     }
+}
+
+/// Returns the times of the first and the last entry of each of the ascending `records`.
+///
+/// A resent record that overlaps an earlier one gets no bounds. Its first entry precedes the other's last, which
+/// would look like a monotonic clock that ran backwards, and so leave its whole boot undated.
+fn estimate_record_times(records: &[RecordMetadata], policy: &ClockPolicy) -> Vec<[EntryTime; 2]> {
+    let (mut indexes, mut last_sequence) = (Vec::new(), None);
+    for (index, sequences) in records.iter().map(|record| record.summary.range.sequences).enumerate() {
+        if Some(sequences.first) > last_sequence {
+            indexes.push(index);
+            last_sequence = Some(sequences.last);
+        }
+    }
+    let unbounded = EntryTime { interval: Interval::UNBOUNDED, proven: Interval::UNBOUNDED, basis: TimeBasis::Proven };
+    let mut times = vec![[unbounded; 2]; records.len()];
+    let estimates = estimate_end_times(indexes.iter().map(|&index| &records[index].summary), policy);
+    indexes.into_iter().zip(estimates).for_each(|(index, ends)| times[index] = ends);
+    times
 }
 
 fn is_tombstone(record: &RecordMetadata) -> bool {

@@ -172,6 +172,23 @@ fn inside_of_the_window_is_streamed_if_the_robot_is_selected() {
 }
 
 #[test]
+fn resent_record_leaves_the_other_records_of_its_boot_streamed() {
+    let selection = select(1000, 9000);
+    let file = export_witnessed(&[record_cart("cart", 1000)], selection);
+    // At the start of the window, in its middle, and near its end.
+    for index in [6, 25, 40] {
+        let mut robot = record_cart("cart", 1000);
+        let resent = merge_segments(&robot.segments[index..index + 3], true);
+        robot.segments.insert(index + 1, resent);
+        let robots = [robot];
+        for seed in [0, 1, 2] {
+            let streamed_count = check_streamed_export(&robots, &file, seed);
+            assert!(streamed_count > 600, "index={index} seed={seed} streamed_count={streamed_count}");
+        }
+    }
+}
+
+#[test]
 fn node_computes_the_verifiers_bounds_from_anchors_with_slow_replies() {
     let mut robot = Robot::enroll("cart", at(0));
     robot.boot(at(1));
