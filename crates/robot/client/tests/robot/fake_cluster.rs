@@ -305,7 +305,7 @@ async fn serve_robot(
                     });
                     if !slowness.time_delay.is_zero() {
                         let reply_at = Instant::now() + slowness.time_delay;
-                        delayed_replies.extend(replies.drain(..).map(|reply| (reply_at, reply)));
+                        delayed_replies.extend(replies.pop().map(|reply| (reply_at, reply)));
                     }
                 }
                 RobotMessage::Position(_) | RobotMessage::Name(_) | RobotMessage::Report(_) => {}

@@ -250,7 +250,7 @@ async fn uploads_fast_from_a_machine_whose_network_stops_half_of_the_time() {
         let start = Instant::now();
         robot.wait_until_saved().await;
         println!("mean={mean:?} elapsed={:?}", start.elapsed());
-        assert!(start.elapsed() < 7 * SECOND);
+        assert!(start.elapsed() < Duration::from_millis(6500));
     }
 }
 

@@ -49,8 +49,12 @@ async fn assert_drain_is_as_fast_as_beside_a_dead_node(slowness: Slowness) {
 
 #[tokio::test(start_paused = true)]
 async fn late_time_answers_of_one_node_do_not_pace_backlog() {
-    for time_delay in [100 * MILLISECOND, 900 * MILLISECOND] {
-        assert_drain_is_as_fast_as_beside_a_dead_node(Slowness { time_delay, ..Slowness::default() }).await;
+    // Under a limited credit, a late time answer causes no hedge.
+    let limited_credit = Some(LiveCredit { interval_ms: 0, batch_bytes: 100_000.try_into().unwrap() });
+    for (time_delay, credit) in
+        [(100 * MILLISECOND, None), (900 * MILLISECOND, None), (900 * MILLISECOND, limited_credit)]
+    {
+        assert_drain_is_as_fast_as_beside_a_dead_node(Slowness { time_delay, credit, ..Slowness::default() }).await;
     }
 }
 
