@@ -72,6 +72,8 @@ The change of the transfers' limit costs about 10 ms where a real queue exists. 
 
 - A stopped or capped node still adds 1 to 2.4 s to this short storm, so those cases miss 1.25 times the dead node's time. A robot needs some hundred milliseconds to notice the node, and again to take its segments back.
   A longer storm was not run to confirm that this cost is fixed.
+- One simulator thread with 2,500 robots and 40% of a core saved 0.6 of 3.75 million events in 70 s before the larger write, and all of them in 39 to 62 s with it. With 100 robots it needs 4 to 8 s.
+  Before that change each connection wrote once in 1.2 s, and a window still grows only once in each such round.
 - A slow node stitches its own shards, and nothing moves that work.
 - A deep queue in front of one node delays its robots' live segments. Their hedge delay grows with it, so they stay.
 - A group with two machines at half speed drained at about half speed at full size. Both had 0.3 to 0.5 idle cores, and still coordinated two thirds of the backlog, because every quorum needs one of them
