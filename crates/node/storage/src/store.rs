@@ -393,7 +393,8 @@ impl Store {
         disk.counters.available_bytes.get().saturating_sub(disk.config.reserved_disk_bytes)
     }
 
-    /// Divides the stored bytes between the robots, by the payloads and the entries that each has on this disk.
+    /// Returns an upper estimate of the bytes of each robot on this disk: the size of its entries before compression,
+    /// scaled up if the store is larger than all of those. The store does not know how well one robot's data compresses.
     pub fn estimate_robot_bytes(&self) -> BTreeMap<RobotId, u64> {
         /// The size of an entry without its payload, before compression.
         const ENTRY_BYTES: u64 = 100;
@@ -414,7 +415,7 @@ impl Store {
         for root in catalog.roots.iter().filter(|(file, _)| is_local(*file)).flat_map(|(_, roots)| roots.iter()) {
             weights.entry(root.summary.stream.robot).and_modify(|weight| *weight += compute_weight(&root.summary));
         }
-        let scale = self.get_stats().stored_bytes as f64 / weights.values().sum::<f64>().max(1.0);
+        let scale = (self.get_stats().stored_bytes as f64 / weights.values().sum::<f64>().max(1.0)).max(1.0);
         weights.into_iter().map(|(robot, weight)| (robot, (weight * scale) as u64)).collect()
     }
 

@@ -13,7 +13,7 @@ const GROWTH_DIVISOR: u64 = 16;
 pub struct DiskUsage {
     /// The free space above the store's reserve.
     pub free_bytes: u64,
-    /// The estimated size of each shard on this disk.
+    /// An upper estimate of the size of each shard on this disk.
     pub shard_bytes: BTreeMap<ShardId, u64>,
 }
 

@@ -29,7 +29,7 @@ pub struct ClusterHealth {
     pub unwritable: BTreeSet<NodeId>,
     /// Those of `unwritable` that have been so for longer than the replacement grace period.
     pub failed_disks: BTreeSet<NodeId>,
-    /// The latest report of each node. A shard moves only to a node that has room for it, or has not reported yet.
+    /// The latest report of each node. A node that has not reported yet counts as having room.
     pub disk_usages: BTreeMap<NodeId, Arc<DiskUsage>>,
 }
 
@@ -62,6 +62,15 @@ pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command
     planner.commands
 }
 
+/// What a move does if no node is known to have room. A shard's size is an upper estimate, so it may still fit.
+#[derive(Clone, Copy, PartialEq)]
+enum MoveKind {
+    /// It takes any node that can write, because a copy is gone or an operator has asked for the move.
+    Required,
+    /// It does not happen. Otherwise the shard could fill its target, and move back and forth.
+    Optional,
+}
+
 struct Planner<'a> {
     /// The state after the planned commands.
     state: ControlState,
@@ -85,8 +94,8 @@ impl Planner<'_> {
         let is_failed =
             |id: &NodeId| self.state.nodes.is_gone(*id) || (live_count >= QUORUM_SIZE && self.health.dead.contains(id));
         let replacement = shard.replicas.into_iter().filter(is_failed).find_map(|failed| {
-            let target = self.choose_target(shard, failed, |_| true);
-            Some((failed, target.or_else(|| self.choose_target_in_used_domain(shard, failed))?))
+            let target = self.choose_target(shard, failed, MoveKind::Required, |_| true);
+            Some((failed, target.or_else(|| self.choose_target_in_used_domain(shard, failed, MoveKind::Required))?))
         });
         if let Some((failed, target)) = replacement {
             self.replace_replica(shard, failed, target);
@@ -101,7 +110,7 @@ impl Planner<'_> {
             && !self.state.nodes.is_write_quorum(live_replicas().filter(|id| !self.health.unwritable.contains(id)))
             && !self.changed.contains(&shard.id)
             && let Some(source) = self.find_replica_in_shared_domain(shard)
-            && let Some(target) = self.choose_target(shard, source, |_| true)
+            && let Some(target) = self.choose_target(shard, source, MoveKind::Required, |_| true)
         {
             self.replace_replica(shard, source, target);
         }
@@ -114,14 +123,15 @@ impl Planner<'_> {
         };
         let shared_replica = self.find_replica_in_shared_domain(shard);
         let has_failed_disk = |id: &NodeId| self.health.failed_disks.contains(id);
-        let is_unfit =
-            |id: &NodeId| has_failed_disk(id) || self.state.nodes.get(*id).is_some_and(|node| !node.can_store(site));
-        let sources = shard.replicas.into_iter().filter(is_unfit).chain(shared_replica);
+        let is_unfit = |id: &NodeId| self.state.nodes.get(*id).is_some_and(|node| !node.can_store(site));
+        let sources = shard.replicas.into_iter().filter(|id| is_unfit(id) || has_failed_disk(id)).chain(shared_replica);
         let replacement = sources.filter(|source| self.can_move_replica(shard, *source)).find_map(|source| {
+            let kind = if is_unfit(&source) { MoveKind::Required } else { MoveKind::Optional };
             // A shard that is written in two failure domains already loses nothing by staying in two.
             let can_share_domain = has_failed_disk(&source) || shared_replica.is_some() && is_unfit(&source);
-            let choose_fallback = || self.choose_target_in_used_domain(shard, source).filter(|_| can_share_domain);
-            Some((source, self.choose_target(shard, source, |_| true).or_else(choose_fallback)?))
+            let choose_fallback =
+                || self.choose_target_in_used_domain(shard, source, kind).filter(|_| can_share_domain);
+            Some((source, self.choose_target(shard, source, kind, |_| true).or_else(choose_fallback)?))
         });
         // Waiting for the best target moves each replica once.
         if let Some((source, target)) = replacement.filter(|(_, target)| self.can_copy(*target)) {
@@ -256,7 +266,7 @@ impl Planner<'_> {
                         && self.can_copy(node.id)
                         && !self.state.spans_groups(others.clone().copied().chain([node.id]), site)
                 };
-                Some((shard, self.choose_target(shard, source, is_candidate)?))
+                Some((shard, self.choose_target(shard, source, MoveKind::Optional, is_candidate)?))
             });
             if let Some((shard, target)) = replica_move {
                 self.replace_replica(shard, source, target);
@@ -306,8 +316,8 @@ impl Planner<'_> {
             || unwritable.contains(&source) && !self.changed.contains(&shard.id) && shard.replicas.iter().all(is_idle)
     }
 
-    fn can_receive(&self, node: NodeId, shard: &Shard) -> bool {
-        self.health.live.contains(&node) && !self.health.unwritable.contains(&node) && self.has_room(node, shard)
+    fn can_receive(&self, node: NodeId) -> bool {
+        self.health.live.contains(&node) && !self.health.unwritable.contains(&node)
     }
 
     /// Whether `node` is a replica of `shard`, or has room for it beside the shards that it has yet to copy.
@@ -328,21 +338,44 @@ impl Planner<'_> {
     fn can_receive_shard(&self, group: ReplicaSet, shard: &Shard) -> bool {
         let site = self.state.sites.get(shard.site);
         site.is_some_and(|site| self.state.find_available_group(group[0], site) == Some(group))
-            && group.into_iter().all(|node| self.can_receive(node, shard))
+            && group.into_iter().all(|node| self.can_receive(node) && self.has_room(node, shard))
     }
 
     /// Returns a node to replace `source` in a failure domain that the other two replicas lack.
-    fn choose_target(&self, shard: &Shard, source: NodeId, accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
+    fn choose_target(
+        &self,
+        shard: &Shard,
+        source: NodeId,
+        kind: MoveKind,
+        accept: impl Fn(&Node) -> bool,
+    ) -> Option<NodeId> {
         let others: Vec<NodeId> = shard.replicas.into_iter().filter(|node| *node != source).collect();
-        let is_candidate = |node: &Node| node.id != source && self.can_receive(node.id, shard) && accept(node);
-        self.state.choose_node(self.state.sites.get(shard.site)?, &others, is_candidate)
+        self.choose_node_by_room(shard, &others, kind, |node| node.id != source && accept(node))
     }
 
     /// Returns a node to replace `source` in any failure domain, if the other two replicas are a write quorum.
-    fn choose_target_in_used_domain(&self, shard: &Shard, source: NodeId) -> Option<NodeId> {
+    fn choose_target_in_used_domain(&self, shard: &Shard, source: NodeId, kind: MoveKind) -> Option<NodeId> {
         let others = shard.replicas.into_iter().filter(|node| *node != source);
-        let site = self.state.sites.get(shard.site).filter(|_| self.state.nodes.is_write_quorum(others))?;
-        self.state.choose_node(site, &[], |node| !shard.replicas.contains(&node.id) && self.can_receive(node.id, shard))
+        let choose_node = || self.choose_node_by_room(shard, &[], kind, |node| !shard.replicas.contains(&node.id));
+        self.state.nodes.is_write_quorum(others).then(choose_node)?
+    }
+
+    /// Returns the best node for a copy of `shard` beside `others`, among those that can write and that `accept` accepts.
+    fn choose_node_by_room(
+        &self,
+        shard: &Shard,
+        others: &[NodeId],
+        kind: MoveKind,
+        accept: impl Fn(&Node) -> bool,
+    ) -> Option<NodeId> {
+        let site = self.state.sites.get(shard.site)?;
+        let choose_node = |needs_room: bool| {
+            let is_candidate = |node: &Node| {
+                self.can_receive(node.id) && accept(node) && (!needs_room || self.has_room(node.id, shard))
+            };
+            self.state.choose_node(site, others, is_candidate)
+        };
+        choose_node(true).or_else(|| (kind == MoveKind::Required).then(|| choose_node(false))?)
     }
 
     fn replace_replica(&mut self, shard: &Shard, source: NodeId, target: NodeId) {

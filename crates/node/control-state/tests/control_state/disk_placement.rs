@@ -57,20 +57,34 @@ fn failed_disk_gives_its_shards_to_a_node_of_any_failure_domain() {
 }
 
 #[test]
-fn shards_move_only_while_they_fit() {
+fn shards_leave_a_failed_disk_only_while_they_fit() {
     for (free_bytes, expected_count) in [(SHARD_BYTES, 0), (3 * SHARD_BYTES, 2), (4 * SHARD_BYTES, 3)] {
-        let (state, health, [source, spare_node]) = create_cluster(0, free_bytes);
-        let sources = BTreeSet::from([source]);
-        let full = ClusterHealth { unwritable: sources.clone(), failed_disks: sources.clone(), ..health.clone() };
-        let dead = ClusterHealth { live: &health.live - &sources, dead: sources, ..health };
-        for health in [full, dead] {
-            assert_eq!(
-                count_moved_shards(state.clone(), health, spare_node),
-                expected_count,
-                "free_bytes={free_bytes}"
-            );
-        }
+        let (state, mut health, [full_node, spare_node]) = create_cluster(0, free_bytes);
+        health.unwritable = BTreeSet::from([full_node]);
+        health.failed_disks = BTreeSet::from([full_node]);
+        assert_eq!(count_moved_shards(state, health, spare_node), expected_count, "free_bytes={free_bytes}");
     }
+}
+
+#[test]
+fn dead_or_drained_node_is_replaced_although_the_estimates_do_not_fit() {
+    let (state, health, [source, spare_node]) = create_cluster(0, 4 * SHARD_BYTES);
+    let sources = BTreeSet::from([source]);
+    let dead = ClusterHealth { live: &health.live - &sources, dead: sources, ..health.clone() };
+    assert_eq!(count_moved_shards(state.clone(), dead, spare_node), 4);
+    let mut draining = state;
+    set_status(&mut draining, source, NodeStatus::Draining).unwrap();
+    assert_eq!(count_moved_shards(draining, health, spare_node), 4);
+}
+
+#[test]
+fn replacement_prefers_a_node_with_room() {
+    let (mut state, mut health, [dead_node, _]) = create_cluster(0, SHARD_BYTES);
+    let large_node = add_node(&mut state, 0, Labels::default());
+    health.disk_usages.insert(large_node, Arc::new(DiskUsage { free_bytes: 10 * SHARD_BYTES, ..DiskUsage::default() }));
+    health.live = &(&health.live | &BTreeSet::from([large_node])) - &BTreeSet::from([dead_node]);
+    health.dead.insert(dead_node);
+    assert_eq!(count_moved_shards(state, health, large_node), 4);
 }
 
 #[test]

@@ -33,9 +33,11 @@ pub(super) async fn record_samples(node: Weak<Node>) {
 fn measure_disk_usage(node: &Node) -> DiskUsage {
     let state = node.control.get_state();
     let mut usage = DiskUsage { free_bytes: node.store.get_free_bytes(), ..DiskUsage::default() };
+    let stored_bytes = node.store.get_stats().stored_bytes;
     for (robot, byte_count) in node.store.estimate_robot_bytes() {
         if let Some(shard) = state.get_robot_shard(robot) {
-            *usage.shard_bytes.entry(shard.id).or_default() += byte_count;
+            let shard_bytes = usage.shard_bytes.entry(shard.id).or_default();
+            *shard_bytes = stored_bytes.min(*shard_bytes + byte_count);
         }
     }
     usage

@@ -160,16 +160,19 @@ async fn reads_exactly_the_selected_records_in_pages_before_and_after_a_flush() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn divides_the_stored_bytes_between_the_robots_before_and_after_a_flush() {
+async fn estimates_no_less_than_an_incompressible_robot_stores_beside_a_compressible_one() {
+    const PAYLOAD_BYTES: usize = 10_000;
     let store = open_store(&MemoryFileSystem::default()).await;
-    insert_chains(&store, &[TestChain::generate(1, 1000)]).await;
-    insert_chains(&store, &[TestChain::generate(2, 3000)]).await;
+    let mut generator = StdRng::seed_from_u64(1);
+    let [mut camera, mut text] = [1, 2].map(TestChain::new);
+    for _ in 0..100 {
+        camera.append_event("image", (0..PAYLOAD_BYTES).map(|_| generator.random()).collect());
+        text.append_event("log", vec![b'a'; 4 * PAYLOAD_BYTES]);
+    }
+    insert_chains(&store, &[camera, text]).await;
     for _ in 0..2 {
-        let byte_counts = Vec::from_iter(store.estimate_robot_bytes().into_values());
-        let stored_bytes = store.get_stats().stored_bytes as f64;
-        let percentages =
-            Vec::from_iter(byte_counts.iter().map(|count| (*count as f64 * 20.0 / stored_bytes).round() * 5.0));
-        assert_eq!(percentages, [25.0, 75.0]);
+        let byte_counts = Vec::from_iter(store.estimate_robot_bytes().into_values().map(|count| count as usize));
+        assert!((100 * PAYLOAD_BYTES..150 * PAYLOAD_BYTES).contains(&byte_counts[0]), "{byte_counts:?}");
         store.flush().await.unwrap();
     }
 }
