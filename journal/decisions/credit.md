@@ -145,6 +145,52 @@ the robot's segments became backlog. The traces of the three failing seeds had n
 
 The allowance is separate from that of urgent segments, which a flood uses up. With 3,000 quiet and 3,000 busy robots, the model's core spends 73% of its time on payload, against 78% before.
 
+## Many small backlogs
+
+After the large fleet's overload, its last events drained at about 100,000 a second. A small run has the same symptom: 1,450 robots of one site return within 3 s with 20 s of backlog at 150 Hz,
+and then record at 0.5 Hz, on three nodes that share one core. That [this bug](../bugs/replication/too-many-uploaders-slowed-the-drain.md) also explains the large run is an inference.
+
+The variants of a round ran at the same time, as switches in one `fast` build, with a load average of about 60. The runs ended before their audits.
+
+| Round | The limit on connections with credit | Goodput per 5 s, in thousands | Failed connections | Backlog sent |
+|---|---|---|---|---|
+| 1 | Before: 4,096, until live segments wait | 74, 122, 78, 122, 185, 103, 183 | 2,398 | |
+| 1 | From 32; it grows while the event loop lags under 15 ms | 46, 121, 134, 134, 212, 189 | 1,281 | |
+| 1 | From 16; under 5 ms | 152, 286, 312 | 0 | |
+| 2 | Before | 44, 108, 150, 129, 143, 250 | 1,154 | 894 MB |
+| 2 | From 64; it grows while no transfer waits | 88, 244, 195, 189 | 0 | 613 MB |
+| 2 | From 32; the same (chosen) | 101, 201, 291, 179 | 0 | 613 MB |
+
+The first guess was that the pacers' probes took the CPU, so round 1 steered by the event loop's lag. But that lag was only 3 to 7 ms with 600 uploaders, and a busy host exceeds 5 ms without any.
+A waiting transfer shows directly that a further uploader adds nothing, whichever resource is full.
+
+The rows are of a prototype. The code in the scheduler has the same rule and a unit test, and was not timed. Neither ran with robots behind slow links, or at full size.
+
+## What the robots close in a collapse
+
+A trace of each connection and answer in the case of 1,500 robots on 6% of a core contradicts the guess that robots abandon nodes that are merely slow.
+The order of the case's signals left node 1 about 10 ms of CPU in 5 s, and it answered nothing for 40 s. Of 707 closed connections, 701 were to that node, and the robots made only 406 new attempts in 55 s.
+
+That run saved 8,900, 2,100, 2,000 and 7,500 events/s in the first four slices, and then 7,100 to 20,300. **The target of 90% of the capacity in every slice is still missed.** The trace shows two losses.
+
+- In the dip, node 2 answered time requests 4 to 11 s late, and every quorum needed it. The robots had just sent 65 MB, which is about 45 s of work. The likely cause is that a turn of the sockets counts connections and not bytes.
+- After the dip, 18% of the acknowledgements were for segments that their robots no longer waited for. The likely cause is a hedge at the onset, whose copies wait in two queues, and are both saved.
+
+| One run each, at the same time | Mean events/s from 30 to 60 s | Attempts to connect |
+|---|---|---|
+| Unchanged | 12,931 | 406 |
+| A stalled node keeps the credit limited | 6,656 | 970 |
+| A window of at least 1 MB | 3,554 | 5,010 |
+
+`uneven-overload.toml` ran twice with and without the quiet accounts and the limit on uploaders, each pair at once. The newer build also had the robots' [choice between nodes](slow-nodes.md). Its slices under the full load
+were 166 to 279 and 126 to 303 thousand events/s, against 125 to 316 and 181 to 306. That is no change, and the first slice is the lowest in all four runs.
+
+## The slowest 1% of the small peak
+
+`peak.toml --scale 0.06` on 12 shared cores had a live p99 of 266, 356 and 291 ms, so no run qualified. The second run wrote a trace. In it, no segment spent over 120 ms in a node, and no event loop lagged by over 30 ms.
+But robots saw answers of all three nodes 200 to 270 ms late, at the same instants, and time requests too. In the third run, the simulator's six threads ran for 19 s, and waited 26 s for a core.
+So on that machine the slowest events waited for the simulator's threads, which also upload the backlog. This says nothing about a quiet machine, and nothing was changed for it.
+
 ## The signal and the site's budget
 
 A tick's maximum latency was compared with the lowest latency of any segment, so ordinary variation looked like congestion. It is now compared with the lowest smoothed maximum.

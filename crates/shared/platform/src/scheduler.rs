@@ -25,6 +25,11 @@ const MAX_CONCURRENT_READS: usize = 32;
 /// The most connections with credit, and the fewest to which a lack of CPU limits them.
 const MAX_UPLOADER_COUNT: usize = 4096;
 const MIN_UPLOADER_COUNT: usize = 16;
+/// This many connections per core get credit at once. More get it only while no transfer waits. Further uploaders would
+/// only lengthen the queue until robots time out and resend (`journal/decisions/credit.md`).
+const BASE_UPLOADERS_PER_CORE: usize = 32;
+/// The lateness at which their number doubles in about 2 s. A pacer needs about that long to deliver its first segment.
+const UPLOADER_GROWTH_LATENESS: f64 = 0.8;
 /// More running queries would only share the cores, so each would take longer in place of some being refused.
 const MAX_QUERIES_PER_CORE: usize = 2;
 /// This many flows can each use their whole share of `frames` at once.
@@ -130,13 +135,23 @@ impl Scheduler {
             self.record_slowdown();
         }
         let to_lateness = |must_yield| if must_yield { congestion.lateness } else { 0.5 };
-        self.uploaders.adapt_limit(
-            to_lateness(congestion.is_saturated),
-            MIN_UPLOADER_COUNT..=usize::MAX,
-            MAX_UPLOADER_COUNT,
-        );
+        self.adapt_uploader_count(congestion, core_count);
         let max_query_count = core_count.map_or(usize::MAX, |count| count * MAX_QUERIES_PER_CORE);
         self.queries.adapt_limit(to_lateness(congestion.must_queries_yield), 1..=max_query_count, usize::MAX);
+    }
+
+    fn adapt_uploader_count(&self, congestion: Congestion, core_count: Option<usize>) {
+        let base_count = core_count.map_or(MAX_UPLOADER_COUNT, |count| count * BASE_UPLOADERS_PER_CORE);
+        let limit = self.uploaders.get_limit();
+        let (lateness, min_count) = match () {
+            () if congestion.is_saturated => (congestion.lateness, MIN_UPLOADER_COUNT),
+            () if limit < base_count => (0.5, MIN_UPLOADER_COUNT),
+            () if self.transfers.has_waiter() => (1.0, base_count),
+            () => (UPLOADER_GROWTH_LATENESS, base_count),
+        };
+        // An unused limit would let all robots of the next burst start a segment.
+        let max_count = base_count.max(2 * self.uploaders.get_held());
+        self.uploaders.adapt_limit(lateness, min_count..=max_count, base_count);
     }
 
     fn adapt_read_count(&self, congestion: Congestion) {
@@ -161,6 +176,30 @@ mod tests {
             scheduler.queries.get_limit()
         };
         assert_eq!([Some(1), Some(16), Some(2), None].map(get_limit), [2, 8, 4, 8]);
+    }
+
+    #[test]
+    fn adds_uploaders_only_while_no_transfer_waits() {
+        let (scheduler, flow, mut turns) = (Scheduler::default(), (WorkClass::Backlog, 0), Vec::new());
+        let mut count_uploaders = |tick_count, is_saturated| {
+            for _ in 0..tick_count {
+                let lateness = if is_saturated { 2.0 } else { 0.0 };
+                scheduler.adapt_limits(Congestion { lateness, is_saturated, ..Congestion::default() }, Some(2));
+                turns.truncate(scheduler.uploaders.get_limit());
+                let acquire_turn = || scheduler.uploaders.acquire(flow, 1).now_or_never();
+                turns.extend(std::iter::from_fn(acquire_turn).take(800 - turns.len()));
+            }
+            turns.len()
+        };
+        assert_eq!(count_uploaders(1, false), 64);
+        // Robots behind slow links leave `transfers` unused.
+        assert_eq!(count_uploaders(70, false), 800);
+        let _permit = scheduler.transfers.acquire(flow, IDLE_TRANSFER_BYTES).now_or_never().unwrap();
+        let mut waiter = std::pin::pin!(scheduler.transfers.acquire(flow, 1));
+        assert!((&mut waiter).now_or_never().is_none());
+        assert_eq!(count_uploaders(30, false), 64);
+        assert_eq!(count_uploaders(10, true), MIN_UPLOADER_COUNT);
+        assert_eq!(count_uploaders(30, false), 64);
     }
 
     #[tokio::test(start_paused = true)]
