@@ -21,6 +21,7 @@ A replica is slow for one second after a live commit of 150 ms, or after its que
 The figures beside a paused node depend on the schedule too. After the change of the early proofs, the p99 was 804 ms and the worst request took 2,069 ms. The two worst were explanations.
 The likely cause is that each of their many lookups still waits 50 ms for the paused third replica, until the leader marks it as down.
 The counts of round trips are medians of 13 exports in one seed, and have moved by up to 2.5 between builds.
+Retransmissions caused that, and later moved the count by robot between 5.7 and 9.7. The test's exports now have none, and take 7.4 round trips by robot and 6.9 by zone.
 
 A query that starts again also tries a failed write again. It can then wait 2 s for that write in place of 1 s, and often saves what the first attempt could not.
 

@@ -7,6 +7,7 @@ use cbb_format::NANOSECONDS_PER_SECOND;
 use tokio::time::Instant;
 
 use crate::load::{Load, STEP};
+use crate::network::PacketDelay;
 use crate::question::{Question, Route};
 use crate::run::{Variant, run_schedule};
 use crate::simulation::Setup;
@@ -19,7 +20,7 @@ const SEED: u64 = 0;
 const LINK_DELAY: Duration = Duration::from_millis(30);
 const LOAD_DURATION: Duration = Duration::from_secs(10);
 const BURST: RangeInclusive<i64> = START_TIME + 2 * NANOSECONDS_PER_SECOND..=START_TIME + 6 * NANOSECONDS_PER_SECOND;
-/// Exports in a row, which start at each node in turn. Their median leaves out retransmissions.
+/// Exports in a row, which start at each node in turn.
 const EXPORT_COUNT: usize = 13;
 
 /// Returns the median duration of an export of most of [`BURST`], whose selection `narrow` changes.
@@ -32,6 +33,13 @@ fn measure_export(link_delay: Option<Duration>, narrow: fn(&mut Question)) -> Du
         for _ in 0..LOAD_DURATION.div_duration_f64(STEP) as usize {
             tokio::time::sleep(STEP).await;
             load.run_step(&mut simulation.world, &simulation.investigator, &mut simulation.random);
+        }
+        // Most large exports have a retransmission, which would add up to four round trips to either median.
+        for server in &simulation.world.servers {
+            simulation
+                .world
+                .fabric
+                .set_packet_delay(server.machine.host, Some(PacketDelay { probability: 0.0, max_ms: 0 }));
         }
         let mut durations = Vec::new();
         for nonce in 0..EXPORT_COUNT {
