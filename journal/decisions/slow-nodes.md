@@ -58,7 +58,7 @@ Each cell is one run with a clean audit. The build had all changes except the sh
 | Stopped for 900 of every 1,000 ms | | 4.3 s; 137 ms. Its own stitching ended after 12.5 s |
 | Syncs of 500 ms | 2.5 s; 141 ms | 2.1 s; 141 ms |
 | Loses 3% of its packets | | 2.2 s; 139 ms |
-| Receives at most 300 Mbit/s, with a deep queue | | 4.7 s; 344 ms |
+| Receives at most 300 Mbit/s, with a deep queue | 8.6 s; 176 ms | 4.7 s; 344 ms. With all changes 2.9 s; 344 ms, against 2.0 s beside a dead node |
 | It and a second node stop for a mean of 20 ms, half of the time; a round trip of 40 ms | 9.4 s; 250 ms | 5.1 s; 221 ms |
 
 The change of the transfers' limit costs about 10 ms where a real queue exists. These runs had 2.7 million events, and the robot's first version.
@@ -71,10 +71,12 @@ The change of the transfers' limit costs about 10 ms where a real queue exists. 
 ## What remains
 
 - A stopped or capped node still adds 1 to 2.4 s to this short storm, so those cases miss 1.25 times the dead node's time. A robot needs some hundred milliseconds to notice the node, and again to take its segments back.
-  A longer storm was not run to confirm that this cost is fixed.
+  With three times the backlog, the capped node's storm took 4.1 s against 3.9 s.
+- On six nodes, with one stopped for 150 of every 200 ms, the storm took 8.8 s against 1.8 s. That is not traced.
 - One simulator thread with 2,500 robots and 40% of a core saved 0.6 of 3.75 million events in 70 s before the larger write, and all of them in 39 to 62 s with it. With 100 robots it needs 4 to 8 s.
   Before that change each connection wrote once in 1.2 s, and a window still grows only once in each such round.
 - A slow node stitches its own shards, and nothing moves that work.
-- A deep queue in front of one node delays its robots' live segments. Their hedge delay grows with it, so they stay.
+- **A deep queue in front of one node now delays its robots' live segments**: the p99 rose from 176 to 344 ms, and is 786 ms with three times the backlog. The probable cause is that backlog no longer yields to that queue,
+  while the hedge delay of those robots grows with it, so that they stay. A fix would move the live lane to a standby whose answers are much faster.
 - A group with two machines at half speed drained at about half speed at full size. Both had 0.3 to 0.5 idle cores, and still coordinated two thirds of the backlog, because every quorum needs one of them
   and all three nodes were equally late. Moving that verification to the healthy node needs a signal from the nodes.
