@@ -70,3 +70,12 @@ async fn known_issue_search_of_an_area_finds_an_archived_event_of_one_of_several
     cluster.run("archive run --all").await.assert_success();
     assert_search_finds_collision(&cluster, &window).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "no warning names the observer")]
+async fn known_issue_query_of_a_robot_names_an_observer_that_has_not_uploaded() {
+    let (cluster, start) = (start_with_robots("", &["cart", "controller"]).await, Timestamp::now());
+    record_with(&cluster, "controller", "--offline", &[json!({"type": "order", "subjects": ["cart"]})]).await;
+    let answer = run_query(&cluster, &format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await)).await;
+    assert!(answer["warnings"].to_string().contains("controller"), "no warning names the observer");
+}

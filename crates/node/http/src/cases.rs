@@ -259,11 +259,8 @@ async fn export_case(
     let queries = principal.admit_query(&state, &case.site).await?;
     state.record_audit(&principal, "case.export", Some(&case.site), &request).await?;
     if !request.saved && (saved.is_none() || registry.sites.get(case.selection.site).is_some()) {
-        let selection = convert_hold(&registry, &case.selection);
-        let warning = queries.describe_incomplete_observers(&selection).await;
-        match queries.run_export(selection, None, &state.node.transparency).await {
-            Ok((mut result, sources)) => {
-                result.add_warnings(warning);
+        match queries.run_export(convert_hold(&registry, &case.selection), None, &state.node.transparency).await {
+            Ok((result, sources)) => {
                 let coverage = summarize_coverage(&registry, &case, result.get_answer(), &sources);
                 if saved.is_none_or(|bundle| coverage.supersedes(&bundle.coverage))
                     && (saved.is_none_or(|bundle| coverage.is_equivalent(&bundle.coverage))

@@ -110,23 +110,18 @@ async fn plan_query(
     link.announce_connections(&issuer, &selection);
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let run = async {
-        let warning = queries.describe_incomplete_observers(&selection).await;
-        let output = match can_client_evaluate {
+        Ok(match can_client_evaluate {
             true => queries.run_client_query(selection, request.format.is_some()).await?,
             false => (queries.list_events(selection).await?, false),
-        };
-        Ok((warning, output))
+        })
     };
-    let ((), (warning, (mut result, is_for_client))) = tokio::try_join!(audit, run)?;
-    result.add_warnings(warning.clone());
+    let ((), (result, is_for_client)) = tokio::try_join!(audit, run)?;
     check_window(&state, &request.selection, window)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     if let Some(format) = request.format.filter(|_| !is_for_client) {
         return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));
     }
-    // The client derives the other warnings from the evidence.
-    let headers = (describe_result(&result), cbb_api::warnings::encode_warnings(warning.as_slice()));
-    Ok(respond_with_frames(headers, result.into_query_plan(&issuer)))
+    Ok(respond_with_frames(describe_result(&result), result.into_query_plan(&issuer)))
 }
 
 /// Streams the sections that a plan's ticket lists, to the user of that plan.

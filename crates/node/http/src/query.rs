@@ -181,12 +181,7 @@ async fn run_query(
     let window = selection.window();
     let queries = principal.admit_query(&state, &selection.site).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let run = async {
-        let warning = queries.describe_incomplete_observers(&selection).await;
-        Ok((warning, queries.list_events(selection).await?))
-    };
-    let ((), (warning, mut result)) = tokio::try_join!(audit, run)?;
-    result.add_warnings(warning);
+    let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection).await?) })?;
     check_window(&state, &request.selection, window)?;
     audit_other_sites(&state, &principal, "query", result.get_answer()).await?;
     let response = render_result(result, request.format, request.summary_line);
@@ -228,11 +223,8 @@ pub(crate) async fn gather_export(
     let (queries, (sender, mut receiver)) = (principal.admit_query(state, &selection.site).await?, mpsc::channel(1));
     let issuer = queries.create_part_issuer(&principal.name, redaction).with_initial_window(link.get_initial_window());
     link.announce_connections(&issuer, &selection);
-    let part_sink = prefetch.is_some().then_some((&issuer, sender));
-    let export = async {
-        let warning = queries.describe_incomplete_observers(&selection).await;
-        Ok((warning, queries.run_export(selection, part_sink, &state.node.transparency).await?))
-    };
+    let export =
+        queries.run_export(selection, prefetch.is_some().then_some((&issuer, sender)), &state.node.transparency);
     let audit = async {
         state.record_audit(principal, "export", Some(&request.selection.site), &request).await?;
         // The list begins the response, at which the client would cancel a hedge.
@@ -242,8 +234,7 @@ pub(crate) async fn gather_export(
         }
         Ok::<_, HttpError>(())
     };
-    let ((), (warning, (mut result, log))) = tokio::try_join!(audit, export)?;
-    result.add_warnings(warning);
+    let ((), (result, log)) = tokio::try_join!(audit, async { Ok(export.await?) })?;
     let control_state = state.node.control.get_state();
     for name in &request.redacted_robots {
         crate::lookup::find_robot(&control_state, name)?;

@@ -49,12 +49,8 @@ async fn run_audited_query(
     let window = selection.window();
     let queries = principal.admit_query(state, &selection.site).await?;
     let audit = state.record_audit(principal, action, Some(&request.selection.site), request);
-    let run = async {
-        let warning = queries.describe_incomplete_observers(&selection).await;
-        Ok((warning, queries.without_deferred_payloads().run_query(selection).await?))
-    };
-    let ((), (warning, mut result)) = tokio::try_join!(audit, run)?;
-    result.add_warnings(warning);
+    let ((), result) =
+        tokio::try_join!(audit, async { Ok(queries.without_deferred_payloads().run_query(selection).await?) })?;
     check_window(state, &request.selection, window)?;
     Ok(result)
 }

@@ -89,8 +89,6 @@ pub enum WarningKind {
     RobotsSuspended,
     /// A rollback or a restore has lost changes of the registry before the answer's period.
     EarlierRegistryGap,
-    /// A robot that the selection does not name is incomplete, and its events can name a selected robot as a subject.
-    ObserversIncomplete,
     /// A kind of a later release. The warning's severity and message still apply.
     #[serde(other)]
     Other,
@@ -126,7 +124,6 @@ impl WarningKind {
             | Self::RecordingOrderOnly
             | Self::PathHasOmissions
             | Self::EarlierRegistryGap
-            | Self::ObserversIncomplete
             | Self::TimeUncertain => Severity::Caution,
             Self::ContextOmitted
             | Self::RobotsSuspended

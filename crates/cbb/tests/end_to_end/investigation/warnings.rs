@@ -118,22 +118,3 @@ async fn field_search_counts_what_it_cannot_evaluate_online_and_offline() {
         cluster.run(&format!("search {source} --field range>1,5")).await.assert_error(2, "not a number");
     }
 }
-
-#[tokio::test]
-async fn query_of_a_robot_names_an_observer_that_has_not_uploaded() {
-    let (cluster, start) = (start_with_robots("", &["cart", "controller"]).await, Timestamp::now());
-    record_with(&cluster, "controller", "--offline", &[json!({"type": "order", "subjects": ["cart"]})]).await;
-    let selection = format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await);
-    let answer = crate::robot_session::run_query(&cluster, &format!("{selection} --require-complete")).await;
-    assert!(answer["warnings"].to_string().contains("controller (not_sealed)"), "{}", answer["warnings"]);
-    let export = cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
-    assert!(export.stderr.contains("controller (not_sealed)"), "{export:?}");
-    let request = json!({"site": "plant", "from": answer["from"], "to": answer["to"], "robots": ["cart"]});
-    let evaluated = cbb_retrieval::fetch_answer(cluster.nodes.client(), serde_json::from_value(request).unwrap()).await;
-    assert_eq!(json!(evaluated.unwrap().get_summary().warnings), answer["warnings"]);
-
-    close_window(&cluster, start, &["controller"]).await;
-    let answer = crate::robot_session::run_query(&cluster, &selection).await;
-    assert_eq!(list_types(&answer["events"]), ["order"]);
-    assert!(!list_field(&answer["warnings"], "kind").contains(&"observers_incomplete"), "{}", answer["warnings"]);
-}

@@ -103,12 +103,6 @@ impl QueryResult {
         (*self.charged).as_ref()
     }
 
-    /// As [`Answer::add_warnings`].
-    pub fn add_warnings(&mut self, warnings: impl IntoIterator<Item = cbb_warning::Warning>) {
-        let charged = Arc::get_mut(&mut self.charged).expect("only a body shares the answer");
-        charged.contents.as_mut().expect("the answer has not been dropped").add_warnings(warnings);
-    }
-
     /// Returns whether the window has just ended, and a `not_sealed` robot is about to seal its closing watermark.
     pub fn is_watermark_imminent(&self) -> bool {
         let (answer, now) = (self.get_answer(), self.platform.clock.get_wall_time());

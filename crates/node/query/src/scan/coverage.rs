@@ -85,7 +85,7 @@ impl CoverageCheck<'_> {
         Ok(())
     }
 
-    pub(super) async fn assess_shard(&self, shard: &Shard, mut unfinished: Vec<Arc<Robot>>) -> Result<(), QueryError> {
+    async fn assess_shard(&self, shard: &Shard, mut unfinished: Vec<Arc<Robot>>) -> Result<(), QueryError> {
         let mut remainders = BTreeMap::<StreamKey, Option<SequenceRange>>::new();
         while !unfinished.is_empty() && !self.coverage.check_timeout() {
             let request = FindIrregularities {

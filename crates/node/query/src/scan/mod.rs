@@ -11,7 +11,6 @@ mod coverage;
 mod deferred;
 mod irregularities;
 mod messages;
-mod observers;
 mod poses;
 mod prefilter;
 mod ranges;
