@@ -164,7 +164,8 @@ The variants of a round ran at the same time, as switches in one `fast` build, w
 The first guess was that the pacers' probes took the CPU, so round 1 steered by the event loop's lag. But that lag was only 3 to 7 ms with 600 uploaders, and a busy host exceeds 5 ms without any.
 A waiting transfer shows directly that a further uploader adds nothing, whichever resource is full.
 
-The rows are of a prototype. The code in the scheduler has the same rule and a unit test, and was not timed. Neither ran with robots behind slow links, or at full size.
+The rows are of a prototype. The code in the scheduler has the same rule. In one pair of runs it gave 163, 242, 198, 177, against 51, 143, 100, 135, 152, 217 before. Neither ran with robots behind slow links.
+No audit of that scenario ended within 140 s, with or without the change, which is not traced.
 
 ## What the robots close in a collapse
 
