@@ -55,6 +55,8 @@ pub(crate) enum ClaimStatus {
     Queued,
     Granted,
     Refused,
+    /// The lease was granted before this request, and other claims of its site are waiting.
+    GrantedBesideQueue,
 }
 
 impl Rpc for ClaimSlot {
@@ -120,12 +122,17 @@ pub(crate) fn register_arbiter(cluster: &Arc<Cluster>, initial_slot_count: usize
 
 impl Arbiter {
     fn claim_slot(self: &Arc<Self>, claim: ClaimSlot) -> impl Future<Output = ClaimStatus> + use<> {
+        let has_queue =
+            self.pools.lock().get(&claim.site).and_then(Weak::upgrade).is_some_and(|pool| pool.has_waiter());
         let mut leases = self.leases.lock();
         let delay = if leases.contains_key(&claim.id) { POLL_INTERVAL } else { FIRST_REPLY_DELAY };
         let lease = leases.entry(claim.id).or_insert_with(|| self.start_lease(claim));
         lease.renewals.send_replace(());
         let mut status = lease.status.clone();
         async move {
+            if has_queue && *status.borrow() == ClaimStatus::Granted {
+                return ClaimStatus::GrantedBesideQueue;
+            }
             let _ = timeout(delay, status.wait_for(|status| *status != ClaimStatus::Queued)).await;
             *status.borrow()
         }

@@ -4,6 +4,7 @@
 //! speed, so two nodes may be arbiters while their views differ, or while the first is slow.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{NodeId, SiteId};
@@ -26,21 +27,26 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The nodes that are asked for a slot.
 const ARBITER_COUNT: usize = 2;
 
+/// When this node last learned that a claim had to wait, by site.
+type QueueTimes = Arc<Mutex<BTreeMap<Option<SiteId>, Instant>>>;
+
 /// A lease, which is renewed until this value is dropped.
 pub(crate) struct SiteSlot {
     _release_sender: oneshot::Sender<()>,
-    /// Whether a claim of this node has had to wait within [`QUEUE_MEMORY`].
+    /// Whether this node has learned of a waiting claim within [`QUEUE_MEMORY`].
     pub(crate) has_recent_queue: bool,
 }
 
 impl SiteSlot {
-    fn start(mesh: Mesh, arbiter: NodeId, claim: ClaimSlot) -> Self {
+    fn start(mesh: Mesh, arbiter: NodeId, claim: ClaimSlot, queue_times: QueueTimes) -> Self {
         let (_release_sender, release) = oneshot::channel();
         tokio::spawn(async move {
             let renew = async {
                 loop {
                     sleep(RENEWAL_INTERVAL).await;
-                    let _ = mesh.call(arbiter, &claim, CALL_TIMEOUT).await;
+                    if let Ok(ClaimStatus::GrantedBesideQueue) = mesh.call(arbiter, &claim, CALL_TIMEOUT).await {
+                        queue_times.lock().insert(claim.site, Instant::now());
+                    }
                 }
             };
             tokio::select! {
@@ -58,8 +64,7 @@ impl SiteSlot {
 /// Claims slots for the queries of this node.
 #[derive(Default)]
 pub(crate) struct SiteSlots {
-    /// When a claim of this node last had to wait, by site.
-    queue_times: Mutex<BTreeMap<Option<SiteId>, Instant>>,
+    queue_times: QueueTimes,
 }
 
 impl SiteSlots {
@@ -75,7 +80,7 @@ impl SiteSlots {
             cluster.mesh.call(arbiter, &claim, timeout).await.ok()
         };
         let start_claim = |arbiter| async move {
-            let slot = SiteSlot::start(cluster.mesh.clone(), arbiter, claim);
+            let slot = SiteSlot::start(cluster.mesh.clone(), arbiter, claim, self.queue_times.clone());
             Some((slot, send_claim(arbiter).await?))
         };
         let mut arbiters = list_site_replicas(cluster, site);
@@ -89,7 +94,7 @@ impl SiteSlots {
             tracing::debug!(?site, is_refused, "no arbiter has answered the claim of a query");
             return if is_refused { Err("this site's replicas are too busy to answer".into()) } else { Ok(None) };
         };
-        while status != ClaimStatus::Granted {
+        while matches!(status, ClaimStatus::Queued | ClaimStatus::Refused) {
             self.queue_times.lock().insert(site, Instant::now());
             if status == ClaimStatus::Refused {
                 return Err("other queries take all the capacity of this site's replicas".into());
