@@ -305,6 +305,76 @@ rate, and no specification of a link. The CPU's floor is 430 core-seconds, or 2 
 
 **The question.** On one machine, the changes for slow nodes end both collapses. Do they at full size, where the delays are the hosts', and what do they cost the live p99?
 
+One run on other machines had a development build of 389447d3's changes, `small_batch_interval_ms = 0`, and five servers at half CPU. Its audit was clean. Forty-five servers finished after 23 s, and the live p99 was 231 ms.
+The storm took 40 s, because two of the slowed servers shared a replica group. That group drained at about half the rate of the others, without a collapse. Exports took 0.70 s at the median, and 3.6 s at p99.
+
 ### After
 
 **The questions.** What do all changes together gain over 0.4.0 on the same machines, with and without slow servers? Do 75 servers now keep the large fleet within the limits, with a clean audit?
+
+Five storms ran on a third set of machines, once each, and every audit was clean. The first two had a build with a fix that was [withdrawn](#a-fix-that-was-withdrawn) because of them.
+The table has the other three, in their order. The build of 0.4.1 is f96e9dad.
+
+| | 0.4.0 | 0.4.1 | 0.4.1, five servers at half CPU |
+|---|---|---|---|
+| Drain, in s; over the limit of 18 s | 38; 2.1 | 28; 1.6 | 34; 1.9 |
+| Server core-seconds; events per core-second | 1,549; 222,000 | 1,355; 247,000 | 1,521; 224,000 |
+| Robots have their first acknowledgement: half; 90%; last | 3; 5; 6 | 3; 5; 6 | 3; 5; 6 |
+| Robots have uploaded | 19; 28; 38 | 17; 23; 28 | 18; 25; 34 |
+| Servers have replicated their part | 21; 28; 37 | 20; 24; 28 | 21; 29; 34 |
+| Live acknowledgement, in ms: median; p99 | 135; 223 | 137; 225 | 139; 258 |
+| Export, in s: median; p99 | 0.70; 3.1 | 0.79; 3.6 | 0.85; 3.5 |
+| The same in the storm's first 20 s: median; worst of about 80 | 0.90; 3.1 | 0.98; 4.0 | 1.07; 3.7 |
+| The fullest server over the mean | 1.19 | 1.17 | 1.48 |
+| **A server's four cores until 90% of the servers had finished** | | | |
+| Computing in the node | 0.99 | 1.08 | 1.00 |
+| Sending and receiving in the tunnel, and all other busy time | 1.12 | 1.27 | 1.33 |
+| Idle while a disk request is open | 0.06 | 0.06 | 0.06 |
+| Taken by the host | 0.16 | 0.13 | 0.14 |
+| Idle | 1.65 | 1.44 | 1.45 |
+| The node's threads, runnable without a core | 1.68 | 2.08 | 2.12 |
+| Cores that the host took of a server: median; 90%; most | 0.1; 0.4; 1.6 | 0.1; 0.2; 0.4 | 0.1; 0.3; 0.9 |
+| The same of a robot machine's eight | 0.1; 1.0; 2.1 | 0.0; 0.3; 0.3 | 0.0; 0.5; 2.5 |
+
+**These single runs do not show a gain.** The hosts were quieter in the second, and 0.4.0 drained in 31 s on the first machines. Exports were slower than in 0.4.0, by zone 1.05 s at the median against 0.81.
+A faster storm leaves them less, and more resent records may be decoded on the planning node; neither is traced.
+
+**Why the last were last.** In 0.4.0, the host took 1.6 cores of one server, and its two peers finished with it. In 0.4.1 the last three servers finished together, 4 s after the others, and lost no more to their hosts than those.
+In the third run, one of the last three was a slowed server. Why one server then held 1.48 times the mean is not traced.
+
+### A fix that was withdrawn
+
+Commit ecddc66c checked the coverage of the site's other robots before each query by robot (K81). With 400 robots on one machine it cost 40 ms, or 280 ms if all were unsealed. In a storm, hundreds of robots are incomplete.
+
+| | With the check, beside the large fleet | With the check | Without |
+|---|---|---|---|
+| Median export by robot; by zone, in s | 3.04; 1.55 | 1.61; 0.88 | 0.68; 1.05 |
+| Cores of a server's query, read and transfer threads | 0.43 | 0.28 | 0.17 |
+| Drain; live p99 | 42 s; 406 ms | 41 s; 274 ms | 28 s; 225 ms |
+
+We first suspected the new hedge of a starved planner, but the second run logged only one. In that run, one group with 0.6 to 0.9 idle cores a server received 110 MB/s and was the tail.
+
+### The large fleet, with the same check
+
+Seventy-five servers and 40 robot machines ran `large-fleet.toml` once, with `run.history_s = 1`, so that every robot has a zone from its start. **The run was valid, and its audit of 598 million events was clean. It does not qualify.**
+
+| | 0.4.0, on other and busier machines | Now |
+|---|---|---|
+| Saved, of 9.0 million events/s | 8.8 | 9.0, with 2.3 million in transit throughout |
+| Live median; p99; the best and the worst site's p99 | 270 ms; 57 s; 655 ms; 102 s | 221 ms; 795 ms; 377 ms; 1.2 s |
+| Investigations: median; worst | 37 s; 117 s | 3.5 s; 35 s |
+| A server's four cores | | 1.27 in the node, 1.46 elsewhere, 0.14 taken by the host, and 1.10 idle |
+
+All investigations above 10 s began in the first 33 s, and the slowest waited 5 to 15 s for their index lookups. How much of that was the withdrawn check is not known, and the run was not repeated without it.
+
+### What stands in the way
+
+| Target | State | What stands in the way |
+|---|---|---|
+| The storm within twice the limit, and the fullest node within 1.3 times the mean | Met in one run. With five slowed servers the time was met, and the fullest node was not | A group with two slow machines drains at their pace. They still coordinate two thirds of its backlog |
+| A live p99 of 250 ms | Met in one run, at 225 ms; 258 ms with five slowed servers | The seal interval and the round trip leave a storm about 70 ms |
+| An investigation p99 of 1 s | Missed: 3.6 s | The planning node decodes most of a zone export: 0.16 s at the median, 0.9 s at 90% and 2.2 s at worst. Without that, the four dependent phases and the body take 0.6 s at the median |
+| The large fleet qualifies | Missed | Live sockets use 0.85 cores of a server and wait 0.54 for one, and the tunnel uses more than the node. Why the lookups are slow is not traced |
+| One slow node costs 1.25 times a dead one | Met for slow syncs and packet loss, in single runs | [Slow nodes](../decisions/slow-nodes.md#what-remains) has the stopped and the capped node |
+| Investigations beside a slow node; more readers than capacity | Missed; not shown | [One slow node](../decisions/one-slow-node.md) and [admission](../decisions/query-admission.md) |
+| Goodput in an overload | Missed | [Credit](../decisions/credit.md#what-the-robots-close-in-a-collapse) |
