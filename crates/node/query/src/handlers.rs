@@ -46,7 +46,7 @@ impl QueryEngine {
     ) -> Self {
         let service =
             register_handlers(platform.clone(), &mesh, control.clone(), store, replica.clone(), deferred_work);
-        register_queue_probe(&mesh, platform.clone());
+        register_queue_probe::<ReadRecords>(&mesh, platform.clone());
         let (slow_nodes, query_cores) = Default::default();
         let engine = Self::new(Cluster { platform, mesh, control, slow_nodes, query_cores }, replica, options);
         register_scan_handler(&engine, service);

@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Registration;
-
 /// How long the location of a failed source lasts without an event. A shutdown that stops the source first, and then
 /// the recorder, so leaves the parked robot located.
 const FAILURE_TIMEOUT_NS: u64 = 5_000_000_000;
@@ -66,29 +64,29 @@ impl<Id: Copy + PartialEq> Locators<Id> {
         self.0.iter_mut().for_each(|locator| _ = locator.take_if(|locator| locator.name.is_empty()));
     }
 
-    /// Notes which source has reported `field`. `is_name_shared` returns whether another present source has its name.
+    /// Notes the id, name and session of the source that has reported `field`. `is_name_shared` returns whether another present source has its name.
     pub fn set_locator(
         &mut self,
         field: LocationField,
-        source: Option<(Id, &Registration)>,
+        source: Option<(Id, &str, Option<&str>)>,
         is_name_shared: impl FnOnce(&str) -> bool,
     ) {
         let locator = &mut self.0[field as usize];
-        if source.is_none_or(|(id, _)| locator.as_ref().is_none_or(|locator| locator.id != Some(id))) {
-            *locator = source.map(|(id, Registration { description, session, .. })| {
-                Locator::new(Some(id), &description.name, session.clone(), is_name_shared(&description.name))
+        if source.is_none_or(|(id, ..)| locator.as_ref().is_none_or(|locator| locator.id != Some(id))) {
+            *locator = source.map(|(id, name, session)| {
+                Locator::new(Some(id), name, session.map(String::from), is_name_shared(name))
             });
         }
     }
 
     /// Lets the new source `id` continue each locator of its session, or of its unambiguous name, that has not failed.
-    pub fn add_source(&mut self, id: Id, Registration { description, session, .. }: &Registration) {
-        for locator in self.0.iter_mut().flatten().filter(|locator| locator.name == description.name) {
-            let has_session = session.is_some() && locator.session == *session;
+    pub fn add_source(&mut self, id: Id, name: &str, session: Option<&str>) {
+        for locator in self.0.iter_mut().flatten().filter(|locator| locator.name == name) {
+            let has_session = session.is_some() && locator.session.as_deref() == session;
             if locator.id.is_some() {
                 locator.is_name_shared = true;
             } else if !locator.has_failed && (has_session || !locator.is_name_shared) {
-                (locator.id, locator.session) = (Some(id), session.clone());
+                (locator.id, locator.session) = (Some(id), session.map(String::from));
             }
         }
     }

@@ -326,7 +326,11 @@ impl SourceTable {
         self.last_id += 1;
         // Unrelated streams have the name of one interpreter.
         if registration.description.kind != "stream" {
-            self.locators.add_source(SourceId(self.last_id), &registration);
+            self.locators.add_source(
+                SourceId(self.last_id),
+                &registration.description.name,
+                registration.session.as_deref(),
+            );
         }
         let source = Source {
             registration,
@@ -656,8 +660,10 @@ impl SourceTable {
 
     /// Notes that `field` is now that of the source `id`. With `None`, no source's end concerns it.
     pub fn set_locator(&mut self, field: LocationField, id: Option<SourceId>) {
-        let source =
-            id.filter(|_| !self.has_single_source).and_then(|id| Some((id, &self.sources.get(&id)?.registration)));
+        let source = id.filter(|_| !self.has_single_source).and_then(|id| {
+            let Registration { description, session, .. } = &self.sources.get(&id)?.registration;
+            Some((id, description.name.as_str(), session.as_deref()))
+        });
         let is_name_shared = |name: &str| {
             let mut others = self.sources.iter().filter(|(other_id, _)| Some(**other_id) != id);
             others.any(|(_, other)| other.get_name() == name && !matches!(other.state, State::Ended { .. }))

@@ -2,7 +2,7 @@
 
 use cbb_causality::{EventRegion, Interval, Window};
 use cbb_convert::{FieldPath, FieldValues, PayloadFormat, is_json_container, normalize_field};
-use cbb_evidence::Event;
+use cbb_evidence::{Answer, Event};
 use cbb_format::system::is_system_type;
 use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
 use memchr::memmem;
@@ -54,6 +54,20 @@ impl SiteFilter {
     pub(crate) fn accepts_robot(&self, name: &str) -> bool {
         self.robots.is_empty() || self.robots.iter().any(|robot| robot == name)
     }
+}
+
+/// Returns the loaded poses of `answer` from `sites`, if one of those has an area with coordinates.
+pub(crate) fn collect_poses(answer: &Answer, sites: &[SiteFilter]) -> PoseTracks {
+    let mut tracks = PoseTracks::default();
+    if sites.iter().any(|site| site.filter.has_shape()) {
+        for event in answer.loaded_events().filter(|event| event.pose().is_some()) {
+            let is_searched = |name: &str| sites.iter().any(|site| site.name == name);
+            if event.robot_record().iter_sites(event.interval()).any(is_searched) {
+                tracks.add_point(TrackPoint::from_event(&event));
+            }
+        }
+    }
+    tracks
 }
 
 /// Returns the index of the first of `sites` in whose window `event` can have happened, and whose conditions on headers it meets.

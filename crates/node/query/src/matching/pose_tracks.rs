@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cbb_evidence::{Answer, Event};
+use cbb_evidence::Event;
 use cbb_format::{ChainId, Entry, NameHash, Pose};
-
-use crate::matching::filter::SiteFilter;
 
 /// The poses that can put an event in an area. An element is `None` if there is no such pose.
 pub(crate) type EventPoses = [Option<Pose>; 2];
@@ -38,20 +36,6 @@ impl<'a> TrackPoint<'a> {
 pub(crate) struct PoseTracks(BTreeMap<(ChainId, NameHash, u64), (Pose, NameHash)>);
 
 impl PoseTracks {
-    /// Returns the loaded poses of `answer` from `sites`, if one of those has an area with coordinates.
-    pub(crate) fn from_answer(answer: &Answer, sites: &[SiteFilter]) -> Self {
-        let mut tracks = Self::default();
-        if sites.iter().any(|site| site.filter.has_shape()) {
-            for event in answer.loaded_events().filter(|event| event.pose().is_some()) {
-                let is_searched = |name: &str| sites.iter().any(|site| site.name == name);
-                if event.robot_record().iter_sites(event.interval()).any(is_searched) {
-                    tracks.add_point(TrackPoint::from_event(&event));
-                }
-            }
-        }
-        tracks
-    }
-
     pub(crate) fn add_point(&mut self, TrackPoint { chain, vehicle, sequence, zone, pose }: TrackPoint<'_>) {
         self.0.extend(pose.map(|pose| ((chain, NameHash::new(vehicle), sequence), (pose, NameHash::new(zone)))));
     }

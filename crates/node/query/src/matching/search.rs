@@ -14,8 +14,7 @@ use tokio::sync::watch;
 
 use crate::matching::count::{CountField, CountTable, Counter, Counts, MatchCounts};
 use crate::matching::field_statistics::{FieldCounts, FieldStatistics};
-use crate::matching::filter::{EventFilter, SiteFilter, find_site, parse_selected_paths};
-use crate::matching::pose_tracks::PoseTracks;
+use crate::matching::filter::{EventFilter, SiteFilter, collect_poses, find_site, parse_selected_paths};
 use crate::{EventList, QueryError};
 
 /// The most events that one search returns.
@@ -359,7 +358,7 @@ pub(crate) fn filter_events<'a>(
 ) -> Result<Vec<FoundEvent<'a>>, QueryError> {
     let (mut matches, mut payloads, mut formats) = (Vec::new(), answer.payload_reader(), BTreeMap::new());
     let schemas = if sites[0].filter.reads_fields() { SchemaIndex::new(answer) } else { SchemaIndex::default() };
-    let poses = PoseTracks::from_answer(answer, sites);
+    let poses = collect_poses(answer, sites);
     for event in events {
         let Some(site_index) = find_site(sites, &event, &poses) else { continue };
         let (filter, schema_id) = (&sites[site_index].filter, schemas.find_entry(answer, &event));

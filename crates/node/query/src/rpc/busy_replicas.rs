@@ -12,7 +12,6 @@ use cbb_protocol::{Mesh, Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lookup::messages::ReadRecords;
 use crate::rpc::cluster::{CALL_TIMEOUT, Cluster};
 
 /// The timeout of a call to a replica that stays busy.
@@ -28,9 +27,9 @@ impl<R: Rpc> Rpc for ProbeQueue<R> {
     type Response = bool;
 }
 
-/// Makes this node answer the probes, on the connections of every class.
-pub(crate) fn register_queue_probe(mesh: &Mesh, platform: Platform) {
-    mesh.register(move |_, _: ProbeQueue<ReadRecords>| {
+/// Makes this node answer the probes, on the connections of every class. `R` can be any read.
+pub(crate) fn register_queue_probe<R: Rpc>(mesh: &Mesh, platform: Platform) {
+    mesh.register(move |_, _: ProbeQueue<R>| {
         std::future::ready(platform.scheduler.transfers.has_advancing_queue(WorkClass::Query, CALL_TIMEOUT))
     });
 }

@@ -20,7 +20,7 @@ use super::reduction::{Evaluation, StreamSequences, list_unloaded_streams};
 use crate::evaluation::loader::{EntrySet, Loader};
 use crate::evaluation::session::QuerySession;
 use crate::matching::count::Counter;
-use crate::matching::filter::find_site;
+use crate::matching::filter::{collect_poses, find_site};
 use crate::matching::pose_tracks::PoseTracks;
 use crate::replica::schemas::SchemaHistory;
 use crate::replica::service::{Service, get_holding_status};
@@ -111,7 +111,7 @@ async fn run_step(
         }
     };
     if !step.uses_index {
-        Arc::make_mut(&mut poses).add_tracks(PoseTracks::from_answer(&answer, &step.sites));
+        Arc::make_mut(&mut poses).add_tracks(collect_poses(&answer, &step.sites));
     }
     attach_needed_payloads(engine, session, step, &entries, &poses, &mut answer).await?;
     let shared_step = step.clone();
