@@ -28,7 +28,7 @@ use crate::hedge::LateNodes;
 use crate::tls::KeyRing;
 
 /// The ALPN name of this protocol version.
-const PROTOCOL: &[u8] = b"cbb-node/6";
+const PROTOCOL: &[u8] = b"cbb-node/7";
 /// The limit on one request or response, attachment included.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 
