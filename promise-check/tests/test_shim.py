@@ -120,8 +120,7 @@ def test_power_loss_reaches_cbb(shim, run_cbb, tmp_path):
     assert shim.drop_unsynced_writes(tmp_path / "cluster", Mock(choice=lambda _: 0)) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K35 in docs/known-issues.md")
-def test_known_issue_late_event_at_its_watermark_is_a_violation(shim, run_cbb, tmp_path):
+def test_late_event_at_its_watermark_is_no_violation(shim, run_cbb, tmp_path):
     start_cluster(run_cbb, shim)
     arguments = ["cbb", "agent", "--stdio", "--robot-dir", tmp_path / "cart"]
     with subprocess.Popen(
@@ -137,7 +136,7 @@ def test_known_issue_late_event_at_its_watermark_is_a_violation(shim, run_cbb, t
         time.sleep(1)
         event_time = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
         send_request(command="advance_watermark", time_ns=event_time)
-        # The event's age, of which the agent adds a tenth to its bounds.
+        # The event's age, by which its converted bounds would widen.
         time.sleep(3)
         send_request(type="a", earliest_ns=event_time)
         send_request(command="close_source")

@@ -11,7 +11,7 @@ use crate::lines::{Line, LineSplitter};
 use crate::messages::{Command, Response, append_line};
 use crate::peer::Peer;
 use crate::request::ParsedRequest;
-use crate::stamps::{StampClock, StampError};
+use crate::stamps::{StampConverter, StampError};
 
 /// How long a request may wait for the disk.
 const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,7 +60,7 @@ pub struct RequestExecutor {
     robot: Robot,
     peer: Option<Peer>,
     sources: ConnectionSources,
-    clock: StampClock,
+    clock: StampConverter,
     splitter: LineSplitter,
     /// The arrival of the first byte of the splitter's partial line.
     line_arrival: Option<Arrival>,
@@ -97,7 +97,7 @@ impl RequestExecutor {
             sources: ConnectionSources::new(robot.clone(), stream_name, program),
             robot,
             peer,
-            clock: StampClock::default(),
+            clock: StampConverter::default(),
             splitter: LineSplitter::default(),
             line_arrival: None,
             is_spool_stalled: false,
@@ -277,7 +277,7 @@ impl RequestExecutor {
         match &command {
             Command::RegisterSource(request) => {
                 reopened = self.sources.register_source(request.to_registration(), arrival.earliest)?;
-                (self.clock, time_ns) = (request.clock, Some(self.robot.get_monotonic_time()));
+                (self.clock, time_ns) = (StampConverter::new(request.clock), Some(self.robot.get_monotonic_time()));
                 self.backlog_time = request.queued.then_some(arrival.earliest.cast_signed());
                 self.peer.iter_mut().for_each(|peer| peer.program = Some(request.name.clone()));
                 self.store_sources().await;
@@ -287,6 +287,7 @@ impl RequestExecutor {
                     return Err(RequestError::NotRegistered);
                 }
                 let watermark = self.convert_start_time(*time_ns, age_ms.unwrap_or(0), arrival)?.max(0);
+                time_ns.iter().for_each(|stamp| self.clock.record_watermark(*stamp, watermark));
                 self.backlog_time = queued.then_some(watermark);
                 self.sources.advance_watermark(watermark.cast_unsigned());
                 return Ok(Response::Watermark { watermark_ns: watermark.cast_unsigned() });

@@ -59,12 +59,7 @@ pub(crate) enum StampError {
 
 impl StampClock {
     /// Returns bounds on the monotonic clock of `robot` that contain the times from `earliest_ns` to `latest_ns`.
-    pub(crate) fn convert_stamps(
-        self,
-        robot: &Robot,
-        earliest_ns: i64,
-        latest_ns: i64,
-    ) -> Result<[i64; 2], StampError> {
+    fn convert_stamps(self, robot: &Robot, earliest_ns: i64, latest_ns: i64) -> Result<[i64; 2], StampError> {
         let time_before = robot.get_monotonic_time().cast_signed();
         let clock_ns = match self {
             Self::Chain => time_before,
@@ -84,5 +79,39 @@ impl StampClock {
         let max_age_ns = bound_age_by_sample(earliest_ns).map_or(max_age_ns, |age_ns| age_ns.min(max_age_ns));
         let time_after = robot.get_monotonic_time().cast_signed();
         Ok([time_before.saturating_sub(max_age_ns), time_after - (min_age_ns - min_age_ns / MAX_SLEW_DIVISOR)])
+    }
+}
+
+/// Converts the stamps of one connection.
+#[derive(Default)]
+pub(crate) struct StampConverter {
+    clock: StampClock,
+    /// The highest stamp of a watermark, and the highest time to which one was converted. That time is a lower bound
+    /// of the stamp's true time.
+    watermark: Option<[i64; 2]>,
+}
+
+impl StampConverter {
+    pub(crate) fn new(clock: StampClock) -> Self {
+        Self { clock, watermark: None }
+    }
+
+    /// Returns bounds on the monotonic clock of `robot` that contain the times from `earliest_ns` to `latest_ns`.
+    /// The bounds widen with their age, but never to before a watermark whose stamp is not after `earliest_ns`.
+    pub(crate) fn convert_stamps(
+        &self,
+        robot: &Robot,
+        earliest_ns: i64,
+        latest_ns: i64,
+    ) -> Result<[i64; 2], StampError> {
+        let bounds = self.clock.convert_stamps(robot, earliest_ns, latest_ns)?;
+        let watermark = self.watermark.filter(|[stamp, _]| *stamp <= earliest_ns);
+        Ok(watermark.map_or(bounds, |[_, watermark_time]| bounds.map(|time| time.max(watermark_time))))
+    }
+
+    /// Records that the watermark with `stamp` was converted to the monotonic `time`.
+    pub(crate) fn record_watermark(&mut self, stamp: i64, time: i64) {
+        let [known_stamp, known_time] = self.watermark.unwrap_or([stamp, time]);
+        self.watermark = Some([known_stamp.max(stamp), known_time.max(time)]);
     }
 }
