@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use cbb_format::system::SystemEvent;
 use jiff::Timestamp;
-use serde_json::json;
 
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::ingest::raw_robot::{RawRobot, upload_ranges};
-use crate::investigation::{close_window, list_reasons, record_with, start_with_robots};
+use crate::investigation::list_reasons;
 use crate::robot_session::{run_query, select_since};
 
 #[tokio::test]
@@ -35,47 +34,4 @@ async fn known_issue_search_of_an_area_names_a_robot_without_watermarks_as_its_q
     assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["door not_sealed"]);
     let search = cluster.run(&format!("search {selection} --format json")).await.parse_json();
     assert_eq!(list_field(&search["possibly_incomplete"], "robot"), ["door"], "the search names fewer robots");
-}
-
-/// Asserts that a search near the point 5,5 finds the `collision` that the query of that area lists.
-async fn assert_search_finds_collision(cluster: &TestCluster, window: &str) {
-    let selection = format!("{window} --near 5,5,1 --type collision");
-    assert_eq!(list_field(&run_query(cluster, &selection).await["events"], "type"), ["collision"]);
-    let search = cluster.run(&format!("search {selection} --format json")).await.parse_json();
-    assert!(search["events"] != json!([]) || search["incomplete"] == true, "the search omits the event");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the search omits the event")]
-async fn known_issue_search_of_an_area_finds_an_event_of_a_fixed_machine() {
-    let cluster = start_with_robots("", &["door"]).await;
-    cluster.run("robot locate door --at 5,5").await.assert_success();
-    let start = Timestamp::now();
-    record_with(&cluster, "door", "", &[json!({"type": "collision"})]).await;
-    assert_search_finds_collision(&cluster, &close_window(&cluster, start, &["door"]).await).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the search omits the event")]
-async fn known_issue_search_of_an_area_finds_an_archived_event_of_one_of_several_vehicles() {
-    let cluster = start_with_robots("[archive]\ndirectory = '../..'\n", &["bridge"]).await;
-    let start = Timestamp::now();
-    let locate = |vehicle: &str, x: f64| json!({"type": "locate", "observed": true, "subjects": [vehicle], "pose": {"x": x, "y": 5.0, "heading": 0.0}});
-    let collision = json!({"type": "collision", "observed": true, "subjects": ["cart"]});
-    // The archive has a block for each run.
-    for event in [locate("cart", 5.0), locate("lift", 50.0), collision, locate("lift", 50.0), locate("cart", 5.0)] {
-        record_with(&cluster, "bridge", "", &[event]).await;
-    }
-    let window = close_window(&cluster, start, &["bridge"]).await;
-    cluster.run("archive run --all").await.assert_success();
-    assert_search_finds_collision(&cluster, &window).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "no warning names the observer")]
-async fn known_issue_query_of_a_robot_names_an_observer_that_has_not_uploaded() {
-    let (cluster, start) = (start_with_robots("", &["cart", "controller"]).await, Timestamp::now());
-    record_with(&cluster, "controller", "--offline", &[json!({"type": "order", "subjects": ["cart"]})]).await;
-    let answer = run_query(&cluster, &format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await)).await;
-    assert!(answer["warnings"].to_string().contains("controller"), "no warning names the observer");
 }

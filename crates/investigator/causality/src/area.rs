@@ -98,14 +98,22 @@ impl Region<'_> {
     /// A verdict on a robot leaves those to its poses, but an event without a pose has only its zone.
     ///
     /// `known_names` are names that events are known to have. With those, an index can skip more blocks.
-    pub fn to_search_region(&self, known_names: &BTreeSet<String>) -> EventRegion {
+    /// With `has_fixed_machines`, every zone is measured, which takes long on a complex map.
+    pub fn to_search_region(&self, known_names: &BTreeSet<String>, has_fixed_machines: bool) -> EventRegion {
         let is_covered = |zone: &str| {
             self.maps.iter().filter(|(_, selected)| selected.len() > 1).any(|(map, selected)| {
                 let polygons = map.get_polygons(zone);
                 !polygons.is_empty() && polygons.iter().all(|polygon| polygon.is_covered_by(selected))
             })
         };
-        self.create_event_region(|zone| self.contains_zone(zone) || is_covered(zone), known_names)
+        let mut region = self.create_event_region(|zone| self.contains_zone(zone) || is_covered(zone), known_names);
+        if has_fixed_machines {
+            // Every zone that is neither selected nor drawn has the overlap of this invalid name.
+            region.excludes_other_zones = self.excludes_zone("\0");
+            let names = self.area.iter_names().map(|name| self.area.normalize_name(name).into_owned());
+            region.excluded_zones = names.map(|name| (name.clone(), self.excludes_zone(&name))).collect();
+        }
+        region
     }
 
     /// `is_inside` takes a normalized name.
@@ -117,7 +125,8 @@ impl Region<'_> {
             *known_hashes.entry(NameHash::new(name)).or_default() |= zones.contains(&*self.area.normalize_name(name));
         }
         let (is_normalized, polygons) = (self.area.is_normalized, self.iter_polygons().cloned().collect());
-        EventRegion { zones, is_normalized, known_hashes, circle: self.circle, polygons }
+        let (circle, excluded_zones, excludes_other_zones) = (self.circle, BTreeMap::new(), false);
+        EventRegion { zones, is_normalized, known_hashes, excluded_zones, excludes_other_zones, circle, polygons }
     }
 
     /// Returns whether any point of `bounds` is in the region.
@@ -240,6 +249,9 @@ pub struct EventRegion {
     is_normalized: bool,
     /// For the hash of each known spelling: whether a zone with that hash is inside.
     known_hashes: BTreeMap<NameHash, bool>,
+    /// For a search with fixed machines: [`Region::excludes_zone`] of each selected or drawn zone, and of any other.
+    excluded_zones: BTreeMap<String, bool>,
+    excludes_other_zones: bool,
     circle: Option<Circle>,
     polygons: Vec<Polygon>,
 }
@@ -250,6 +262,31 @@ impl EventRegion {
         self.contains_zone(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
     }
 
+    /// Returns whether an event in `zone` without a pose of its own is inside, by the rules of [`crate::Tracker`].
+    /// `previous` and `next` are the neighbouring poses, if those were reported in `zone`.
+    /// `is_registered_inside` says that [`Region::locate_fixed`] puts the event's machine inside.
+    pub fn contains_event_between(
+        &self,
+        zone: &str,
+        [previous, next]: [Option<Pose>; 2],
+        is_registered_inside: bool,
+    ) -> bool {
+        let line = previous.or(next).zip(next.or(previous)).map(|ends| <[_; 2]>::from(ends).map(Pose::get_position_mm));
+        self.contains_zone(zone)
+            || line.is_some_and(|line| self.meets_line(line))
+            || (is_registered_inside && previous.is_none() && !self.excludes_zone(zone))
+    }
+
+    fn excludes_zone(&self, zone: &str) -> bool {
+        let zone = if self.is_normalized { normalize_zone_name(zone) } else { zone.into() };
+        self.excluded_zones.get(&*zone).copied().unwrap_or(self.excludes_other_zones && !zone.is_empty())
+    }
+
+    fn meets_line(&self, line: Line) -> bool {
+        self.circle.is_some_and(|circle| circle.meets_line(line))
+            || self.polygons.iter().any(|polygon| polygon.meets_line(line))
+    }
+
     /// Returns whether a pose can be inside.
     pub fn has_shape(&self) -> bool {
         self.circle.is_some() || !self.polygons.is_empty()
@@ -257,11 +294,7 @@ impl EventRegion {
 
     /// Returns whether an entry in the window with `zone` and `pose` makes its robot's presence `inside`.
     pub fn proves_presence(&self, zone: &str, pose: Option<Pose>) -> bool {
-        let meets_line = |line| {
-            self.circle.is_some_and(|circle| circle.meets_line(line))
-                || self.polygons.iter().any(|polygon| polygon.meets_line(line))
-        };
-        self.contains_zone(zone) || pose.is_some_and(|pose| meets_line([pose.get_position_mm(); 2]))
+        self.contains_zone(zone) || pose.is_some_and(|pose| self.meets_line([pose.get_position_mm(); 2]))
     }
 
     /// Returns whether an entry of `summary` can be inside. A zone with an unknown hash can be another spelling

@@ -184,6 +184,22 @@ impl RobotRecord {
         (placed_at <= window.from && (placed_at..=deadline).contains(&location.since)).then_some(location)
     }
 
+    /// Returns each period in `site` for which [`Self::get_fixed_location`] has a location, with that location.
+    pub fn list_fixed_periods(&self, site: &str) -> Vec<(Window, &FixedLocation)> {
+        let starts = self.placements.iter().map(|placement| placement.from);
+        let starts = starts.chain(self.fixed_locations.iter().map(|location| location.since));
+        let starts = Vec::from_iter(std::collections::BTreeSet::from_iter(starts.chain([i64::MAX])));
+        let find_period = |pair: &[i64]| {
+            let period = Window { from: pair[0], to: pair[1] };
+            // A location that is registered soon after a placement also applies before its registration.
+            let extended = Window { to: period.to.saturating_add(1), ..period };
+            let location = self.get_fixed_location(period).or_else(|| self.get_fixed_location(extended))?;
+            let placement = self.placements.iter().rfind(|placement| placement.from <= period.from)?;
+            (placement.site == site).then_some((period, location))
+        };
+        starts.windows(2).filter_map(find_period).collect()
+    }
+
     /// Like [`Self::list_site_windows`], as if the robot was enrolled by `service.from`, and not retired
     /// before `service.to`.
     pub(crate) fn list_extended_windows(&self, site: &str, window: Window, service: Window) -> Vec<Window> {

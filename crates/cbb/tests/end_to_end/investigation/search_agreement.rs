@@ -343,3 +343,89 @@ async fn search_of_an_area_finds_an_event_without_its_own_pose() {
         }
     }
 }
+
+/// Asserts that each kind of search of `selection` finds the collisions from the `expected` sources, as its query does.
+async fn assert_collisions(cluster: &TestCluster, selection: &str, expected: &[&str]) {
+    let selection = format!("{selection} --type collision");
+    let answer = run_query(cluster, &selection).await;
+    assert!(expected.iter().all(|source| list_field(&answer["events"], "source").contains(source)), "{answer}");
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for route in [&selection, &format!("{selection} {OFFLINE}")] {
+        assert_eq!(list_field(&run_search(cluster, route).await["events"], "source"), expected, "{route}");
+        let found = run_search(cluster, &format!("{route} --newest-first")).await;
+        assert!(list_field(&found["events"], "source").iter().rev().eq(expected), "{route}: {found}");
+        assert_eq!(run_search(cluster, &format!("{route} --count")).await["total_count"], expected.len(), "{route}");
+    }
+}
+
+#[tokio::test]
+async fn search_of_an_area_finds_an_event_of_a_fixed_machine() {
+    let (cluster, start) = (start_with_robots("", &["door"]).await, Timestamp::now());
+    location::update_map(&cluster, &[("dock", 0, 10), ("yard", 20, 30)]).await;
+    let collide = |name: &str| json!({"type": "collision", "source": name});
+    cluster.run("robot locate door --zone dock --at 5,0").await.assert_success();
+    let vehicle = json!({"type": "collision", "source": "vehicle", "observed": true, "subjects": ["cart"]});
+    let own_pose = json!({"type": "collision", "source": "pose", "pose": {"x": 90.0, "y": 0.0, "heading": 0.0}});
+    record_with(&cluster, "door", "", &[collide("registered"), vehicle]).await;
+    wait_for_event_age(&cluster, "--type collision", 1).await;
+    cluster.run("robot locate door --zone yard --at 25,0").await.assert_success();
+    let moved_at = Timestamp::now();
+    wait_until("the move is in the past", async || {
+        (moved_at.duration_until(Timestamp::now()).as_secs() > 0).then_some(())
+    })
+    .await;
+    record_with(&cluster, "door", "", &[collide("moved"), own_pose, collide("after-pose")]).await;
+    let window = close_window(&cluster, start, &["door"]).await;
+    for (area, expected) in [("--zone dock", "registered"), ("--near 5,0,1", "registered"), ("--zone yard", "moved")] {
+        assert_collisions(&cluster, &format!("{window} {area}"), &[expected]).await;
+    }
+}
+
+#[tokio::test]
+async fn search_of_an_area_finds_an_archived_event_of_one_of_several_vehicles() {
+    let (cluster, start) = (start_with_robots("[archive]\ndirectory = '../..'\n", &["bridge"]).await, Timestamp::now());
+    let locate = |vehicle: &str, x: f64| {
+        let pose = json!({"x": x, "y": 5.0, "heading": 0.0});
+        json!({"type": "locate", "observed": true, "subjects": [vehicle], "pose": pose})
+    };
+    let collide = |name: &str| json!({"type": "collision", "source": name, "observed": true, "subjects": ["cart"]});
+    // The archive has a block for each run.
+    for event in [
+        locate("cart", 5.0),
+        locate("lift", 50.0),
+        collide("inside"),
+        locate("lift", 50.0),
+        locate("cart", 5.0),
+        locate("cart", 50.0),
+        locate("lift", 5.0),
+        collide("outside"),
+        locate("lift", 5.0),
+        locate("cart", 50.0),
+    ] {
+        record_with(&cluster, "bridge", "", &[event]).await;
+    }
+    let window = close_window(&cluster, start, &["bridge"]).await;
+    cluster.run("archive run --all").await.assert_success();
+    assert_collisions(&cluster, &format!("{window} --near 5,5,1"), &["inside"]).await;
+}
+
+#[tokio::test]
+async fn search_of_an_area_finds_an_event_on_a_line_that_crosses_it() {
+    let (cluster, start) = (start_with_robots("[archive]\ndirectory = '../..'\n", &["cart"]).await, Timestamp::now());
+    let locate = |x: f64, y: f64| json!({"type": "locate", "pose": {"x": x, "y": y, "heading": 0.0}});
+    let collide = |name: &str| json!({"type": "collision", "source": name});
+    for events in [
+        vec![locate(-20.0, 20.0), collide("far")],
+        vec![locate(-10.0, 20.0)],
+        vec![locate(10.0, 10.0)],
+        vec![collide("crossing")],
+        vec![locate(-10.0, -10.0)],
+        vec![locate(-10.0, -20.0), collide("far")],
+    ] {
+        record_with(&cluster, "cart", "", &events).await;
+    }
+    let selection = format!("{} --near 0,0,1", close_window(&cluster, start, &["cart"]).await);
+    cluster.run("archive run --all").await.assert_success();
+    assert_collisions(&cluster, &selection, &["crossing"]).await;
+    assert_eq!(count_matches(&cluster, &selection).await, [1, 1]);
+}

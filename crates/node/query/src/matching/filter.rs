@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::QueryError;
 use crate::matching::field_condition::{FieldCondition, FieldState};
 use crate::matching::field_statistics::FieldStatistics;
+use crate::matching::fixed_machines::FixedMachines;
 use crate::matching::pose_tracks::{PoseTracks, TrackPoint};
 
 /// The most fields that one search selects.
@@ -21,8 +22,10 @@ const MAX_SELECTED_PATHS: usize = 256;
 pub struct EventFilter {
     /// The event has one of these types.
     pub types: Vec<String>,
-    /// The event's zone or one of [`PoseTracks::find_poses`] is in each of these.
+    /// The event is in each of these.
     pub regions: Vec<EventRegion>,
+    /// The machines that are registered in `regions`.
+    pub fixed_machines: FixedMachines,
     /// The event is flagged as urgent.
     pub is_urgent: bool,
     /// Without it, `cbb.*` entries match only when `types` names them.
@@ -73,13 +76,13 @@ pub(crate) fn collect_poses(answer: &Answer, sites: &[SiteFilter]) -> PoseTracks
 /// Returns the index of the first of `sites` in whose window `event` can have happened, and whose conditions on headers it meets.
 pub(crate) fn find_site(sites: &[SiteFilter], event: &Event<'_>, poses: &PoseTracks) -> Option<usize> {
     sites.iter().position(|SiteFilter { name, window, filter, .. }| {
-        if !filter.matches_kind(event.event_type(), event.is_urgent())
-            || !filter.matches_area(TrackPoint::from_event(event), poses)
-        {
+        if !filter.matches_kind(event.event_type(), event.is_urgent()) {
             return false;
         }
         let interval = event.stated_interval().intersect(Interval::new(window.from, window.to));
-        !interval.is_empty() && event.robot_record().iter_sites(interval).any(|site| site == name)
+        !interval.is_empty()
+            && filter.matches_area(TrackPoint::from_event(event), interval, poses)
+            && event.robot_record().iter_sites(interval).any(|site| site == name)
     })
 }
 
@@ -141,13 +144,15 @@ impl EventFilter {
         has_type && (is_urgent || !self.is_urgent)
     }
 
-    /// Whether the entry at `point` is in each region.
-    pub(crate) fn matches_area(&self, point: TrackPoint<'_>, poses: &PoseTracks) -> bool {
-        let is_inside = |region: &EventRegion| {
-            let [first, second] = poses.find_poses(point);
-            region.contains_event(point.zone, first) || second.is_some_and(|pose| region.meets_box(pose.into()))
-        };
-        self.regions.iter().all(is_inside)
+    /// Whether the entry at `point`, whose event happened within `time`, is in each region.
+    pub(crate) fn matches_area(&self, point: TrackPoint<'_>, time: Interval, poses: &PoseTracks) -> bool {
+        self.regions.iter().enumerate().all(|(index, region)| {
+            if point.pose.is_some() {
+                return region.contains_event(point.zone, point.pose);
+            }
+            let is_registered = point.vehicle.is_empty() && self.fixed_machines.is_inside(point.chain, index, time);
+            region.contains_event_between(point.zone, poses.find_neighbours(point), is_registered)
+        })
     }
 
     /// Whether a summary can show that its entries have no match.

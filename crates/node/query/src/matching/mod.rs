@@ -4,5 +4,6 @@ pub(crate) mod count;
 mod field_condition;
 pub(crate) mod field_statistics;
 pub(crate) mod filter;
+pub(crate) mod fixed_machines;
 pub(crate) mod pose_tracks;
 pub(crate) mod search;

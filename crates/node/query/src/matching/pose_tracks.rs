@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 
 use cbb_evidence::Event;
-use cbb_format::{ChainId, Entry, NameHash, Pose};
-
-/// The poses that can put an event in an area. An element is `None` if there is no such pose.
-pub(crate) type EventPoses = [Option<Pose>; 2];
+use cbb_format::{ChainId, Entry, NameHash, Pose, SequenceRange};
 
 /// An entry's position among the poses.
 #[derive(Clone, Copy)]
 pub(crate) struct TrackPoint<'a> {
-    chain: ChainId,
+    pub(crate) chain: ChainId,
     /// The vehicle that a bridge has observed. It is empty for the robot itself.
-    vehicle: &'a str,
+    pub(crate) vehicle: &'a str,
     sequence: u64,
     pub(crate) zone: &'a str,
-    pose: Option<Pose>,
+    pub(crate) pose: Option<Pose>,
 }
 
 impl<'a> TrackPoint<'a> {
@@ -44,10 +41,18 @@ impl PoseTracks {
         self.0.extend(other.0);
     }
 
-    /// Returns the own pose of `point`, or else those of its previous and its next pose that are from its zone.
-    pub(crate) fn find_poses(&self, TrackPoint { chain, vehicle, sequence, zone, pose }: TrackPoint<'_>) -> EventPoses {
-        if pose.is_some() || self.0.is_empty() {
-            return [pose, None];
+    /// Returns whether `sequences` of `chain` have a pose of `vehicle`.
+    pub(crate) fn has_pose(&self, chain: ChainId, vehicle: NameHash, sequences: SequenceRange) -> bool {
+        self.0.range((chain, vehicle, sequences.first)..=(chain, vehicle, sequences.last)).next().is_some()
+    }
+
+    /// Returns the previous and the next pose of a point without a pose, each only if it is from the point's zone.
+    pub(crate) fn find_neighbours(
+        &self,
+        TrackPoint { chain, vehicle, sequence, zone, .. }: TrackPoint<'_>,
+    ) -> [Option<Pose>; 2] {
+        if self.0.is_empty() {
+            return [None; 2];
         }
         let (vehicle, zone) = (NameHash::new(vehicle), NameHash::new(zone));
         let [first, own, last] = [0, sequence, u64::MAX].map(|sequence| (chain, vehicle, sequence));

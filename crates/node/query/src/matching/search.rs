@@ -1,12 +1,13 @@
 //! Finds or counts the events of a time range that match a filter, in one site or several.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{Area, ZoneMap};
 use cbb_convert::PayloadFormat;
-use cbb_evidence::{Answer, Event, Reason, SchemaIndex, Selection, describe_unknown_types};
+use cbb_evidence::{Answer, Event, Reason, RobotRecord, SchemaIndex, Selection, describe_unknown_types};
 use cbb_warning::{Warning, WarningKind, format_count, format_names, is_complete};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 use crate::matching::count::{CountField, CountTable, Counter, Counts, MatchCounts};
 use crate::matching::field_statistics::{FieldCounts, FieldStatistics};
 use crate::matching::filter::{EventFilter, SiteFilter, collect_poses, find_site, parse_selected_paths};
+use crate::matching::fixed_machines::FixedMachines;
 use crate::{EventList, QueryError};
 
 /// The most events that one search returns.
@@ -170,6 +172,7 @@ impl Search {
         let filter = EventFilter {
             types: selection.types.clone(),
             regions: Vec::new(),
+            fixed_machines: FixedMachines::default(),
             is_urgent,
             include_system: selection.include_system,
             text,
@@ -200,17 +203,21 @@ impl Search {
     }
 
     /// Returns the conditions of the selection at `index`, with its zones and its circle drawn on `maps`.
-    /// `known_zones` are names that the site's events have.
+    /// `known_zones` are names that the site's events have. `records` include the site's fixed machines.
     pub(crate) fn create_site_filter(
         &self,
         index: usize,
         (time_zone, clock_error_bound_ns): (&str, i64),
         maps: &[Arc<ZoneMap>],
         known_zones: &BTreeSet<String>,
+        records: impl Iterator<Item = impl Borrow<RobotRecord>>,
     ) -> SiteFilter {
         let selection = &self.selections[index];
         let area = Area { zones: &selection.zones, circle: selection.near, maps, is_normalized: true };
-        let regions = area.list_regions().iter().map(|region| region.to_search_region(known_zones)).collect();
+        let regions = area.list_regions();
+        let fixed_machines = FixedMachines::new(&selection.site, &regions, records);
+        let regions =
+            regions.iter().map(|region| region.to_search_region(known_zones, !fixed_machines.is_empty())).collect();
         SiteFilter {
             index,
             name: selection.site.clone(),
@@ -218,7 +225,7 @@ impl Search {
             clock_error_bound_ns,
             window: selection.window(),
             robots: selection.robots.clone(),
-            filter: EventFilter { regions, ..self.filter.clone() },
+            filter: EventFilter { regions, fixed_machines, ..self.filter.clone() },
         }
     }
 
@@ -284,8 +291,9 @@ impl Search {
         fields.suspended = Vec::from_iter(BTreeSet::from_iter(suspensions.map(|span| span.robot.clone())));
         fields.unknown_types = selection.list_absent_types(answer.get_robots());
         let clocks = (&*header.site.time_zone, header.site.clock_error_bound_ns);
-        let (sites, mut statistics) =
-            ([self.create_site_filter(0, clocks, &header.maps, &BTreeSet::new())], FieldStatistics::default());
+        let records = answer.get_robots().iter().map(|robot| robot.get_record());
+        let sites = [self.create_site_filter(0, clocks, &header.maps, &BTreeSet::new(), records)];
+        let mut statistics = FieldStatistics::default();
         let events = answer.events().filter(|event| selection.accepts_robot(event.robot()));
         let (matches, mut counts) =
             (filter_events(answer, &sites, events, &mut fields, &mut statistics)?, CountTable::default());

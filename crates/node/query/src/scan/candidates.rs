@@ -1,7 +1,7 @@
 //! Chooses by a replica's index the next records of a task that can have a match.
 
 use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window};
-use cbb_format::{EntryDelay, SequenceRange, StreamClass, Summary, SummaryFlags};
+use cbb_format::{BoundingBox, EntryDelay, SequenceRange, StreamClass, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex};
 
 use super::messages::{Reduction, ScanStep, ScanTask, compute_rank};
@@ -12,6 +12,8 @@ use crate::matching::filter::EventFilter;
 pub(super) const ENTRY_BYTES: u64 = 250;
 /// The most blocks of one task that a step visits. The search starts again after each read from the archive.
 const MAX_VISITED_BLOCKS: usize = 64;
+/// A box outside the area is expanded in steps of these powers of two, in millimetres: from 131 km down to 6 cm.
+const EXPANSION_EXPONENTS: std::ops::Range<u32> = 6..28;
 
 /// A record, or a whole block.
 pub(super) struct Candidate {
@@ -85,7 +87,7 @@ impl CandidateSearch<'_> {
         self.step.periods.iter().fold(self.step.periods[0].1, enclose)
     }
 
-    /// With `is_near`, poses outside `summary` can put its entries in the area.
+    /// With `is_near`, the registry or poses outside `summary` can put its entries in the area.
     fn can_match(&self, summary: &Summary, is_near: bool) -> bool {
         let can_match =
             |filter: &EventFilter| filter.can_match_kind(summary) && (is_near || filter.can_match_area(summary));
@@ -93,27 +95,52 @@ impl CandidateSearch<'_> {
             && self.step.sites.iter().any(|site| can_match(&site.filter))
     }
 
-    fn has_pose_in_area(&self, summary: &Summary) -> bool {
-        let mut regions = self.step.sites.iter().flat_map(|site| &site.filter.regions);
-        summary.bounds.is_some_and(|bounds| regions.any(|region| region.meets_box(bounds)))
+    fn meets_area(&self, bounds: BoundingBox) -> bool {
+        self.step.sites.iter().flat_map(|site| &site.filter.regions).any(|region| region.meets_box(bounds))
     }
 
-    /// Returns whether the previous or the next pose of an entry of `block` can be in the area.
+    /// Returns whether the task's robot is registered in the area at some time.
+    fn is_fixed_machine(&self) -> bool {
+        self.step.sites.iter().any(|site| site.filter.fixed_machines.has_chain(self.task.stream.chain))
+    }
+
+    /// Returns whether the registry, or the line between the poses around an entry of `block`, can put it in the area.
     fn is_near_area(&self, index: &StreamIndex<'_>, block: &Summary) -> Result<bool, SearchInterrupt> {
-        if !self.step.has_shape() {
-            return Ok(false);
+        if self.is_fixed_machine() || !self.step.has_shape() {
+            return Ok(self.is_fixed_machine());
         }
-        // The neighbours of such a block can be on another branch, or in the sealed stream.
-        if self.is_forked || self.task.stream.class != StreamClass::Sealed || self.has_pose_in_area(block) {
+        // The neighbours of such a block can be on another branch, in the sealed stream, or behind other vehicles' poses.
+        if self.is_forked || self.task.stream.class != StreamClass::Sealed || !block.subjects.is_empty() {
             return Ok(true);
         }
-        for is_descending in [true, false] {
+        let find_bounds = |is_descending| {
             let neighbour = find_neighbour(index, block.range.sequences, is_descending, has_pose)?;
-            if neighbour.is_some_and(|neighbour| self.has_pose_in_area(&neighbour)) {
-                return Ok(true);
+            Ok::<_, SearchInterrupt>(neighbour.map(|neighbour| (neighbour.bounds, !neighbour.subjects.is_empty())))
+        };
+        let (previous, is_previous_shared) = find_bounds(true)?.unwrap_or_default();
+        let (next, is_next_shared) = find_bounds(false)?.unwrap_or_default();
+        let lines = [(previous, block.bounds.or(next)), (block.bounds.or(previous), next)];
+        let mut boxes = lines.into_iter().filter_map(|(start, end)| BoundingBox::union(start, end));
+        Ok(is_previous_shared || is_next_shared || boxes.any(|bounds| self.meets_area(bounds)))
+    }
+
+    /// Returns a large box that has `bounds`, which miss the area, and misses the area too. So does any line within it.
+    fn expand_outside_area(&self, mut bounds: BoundingBox) -> BoundingBox {
+        for distance_mm in EXPANSION_EXPONENTS.rev().map(|exponent| 1 << exponent) {
+            for side_index in 0..4 {
+                let mut expanded = bounds;
+                match side_index {
+                    0 => expanded.min_x_mm = bounds.min_x_mm.saturating_sub(distance_mm),
+                    1 => expanded.min_y_mm = bounds.min_y_mm.saturating_sub(distance_mm),
+                    2 => expanded.max_x_mm = bounds.max_x_mm.saturating_add(distance_mm),
+                    _ => expanded.max_y_mm = bounds.max_y_mm.saturating_add(distance_mm),
+                }
+                if !self.meets_area(expanded) {
+                    bounds = expanded;
+                }
             }
         }
-        Ok(false)
+        bounds
     }
 
     /// Returns the part of `remainder` that can be in the area, after a `block` that is neither in it nor near it.
@@ -125,8 +152,12 @@ impl CandidateSearch<'_> {
     ) -> Result<Option<SequenceRange>, SearchInterrupt> {
         let is_descending = self.step.is_descending();
         let Some(rest) = advance_past(remainder, block.range.sequences, is_descending) else { return Ok(None) };
+        let following = find_neighbour(index, block.range.sequences, is_descending, has_pose)?;
+        let outside = following.and_then(|following| following.bounds).map(|bounds| self.expand_outside_area(bounds));
         let can_be_inside = |summary: &Summary| {
-            self.has_pose_in_area(summary) || self.step.sites.iter().any(|site| site.filter.can_match_area(summary))
+            BoundingBox::union(outside, summary.bounds) != outside
+                || !summary.subjects.is_empty()
+                || self.step.sites.iter().any(|site| site.filter.can_match_area(summary))
         };
         let Some(inside) = find_neighbour(index, block.range.sequences, is_descending, can_be_inside)? else {
             return Ok(None);
@@ -149,7 +180,8 @@ impl CandidateSearch<'_> {
             (Candidates { remainder: Some(self.task.sequences), ..Candidates::default() }, 0);
         for _ in 0..MAX_VISITED_BLOCKS {
             let Some(remainder) = found.remainder.filter(|_| byte_count < self.step.max_task_bytes) else { break };
-            let can_match = |summary: &Summary| self.can_match(summary, self.step.has_shape());
+            let can_match =
+                |summary: &Summary| self.can_match(summary, self.step.has_shape() || self.is_fixed_machine());
             let block = match self.step.is_descending() {
                 true => index.find_last_block(remainder, can_match)?,
                 false => index.find_first_block(remainder, can_match)?,

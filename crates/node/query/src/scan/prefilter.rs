@@ -97,7 +97,9 @@ fn filter_records(
                 let site_index = site_index.expect("the caller passes only candidates with a site");
                 let filter = &step.sites[site_index].filter;
                 let point = TrackPoint::from_entry(record.get_summary().stream.chain, &entry);
-                if !filter.matches_kind(entry.event_type, header.flags.urgent) || !filter.matches_area(point, poses) {
+                if !filter.matches_kind(entry.event_type, header.flags.urgent)
+                    || !filter.matches_area(point, bounds, poses)
+                {
                     continue;
                 }
                 let payload = entry.payload.get_bytes();

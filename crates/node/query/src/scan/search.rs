@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_control_state::Site;
-use cbb_evidence::{Answer, Event, Reason, Selection};
+use cbb_evidence::{Answer, Event, Reason, RobotRecord, Selection};
 use cbb_format::SequenceRange;
 use cbb_platform::WorkClass;
 use cbb_warning::Warning;
@@ -79,7 +79,10 @@ impl QuerySession {
         let sites = self.resolve_sites(&search.selections).await?;
         let create_filter = |(index, (site, selection)): (usize, (&Site, &Selection))| {
             let maps = site.list_zone_maps(selection.from, selection.to);
-            search.create_site_filter(index, (&site.time_zone, site.clock_error_bound_ns), &maps, &site.zones)
+            let robots = self.state.robots.iter_site(site.id);
+            let machines = robots.filter(|robot| !self.state.get_fixed_locations(robot.id).is_empty());
+            let records = machines.map(|robot| RobotRecord::from_registry(&self.state, robot));
+            search.create_site_filter(index, (&site.time_zone, site.clock_error_bound_ns), &maps, &site.zones, records)
         };
         Ok(sites.into_iter().zip(&search.selections).enumerate().map(create_filter).collect())
     }
@@ -147,8 +150,17 @@ impl QuerySession {
                     sequences.subtract(&found_positions[stream]).get_ranges().first()?.first,
                 ))
             }));
-            let is_predecessor =
-                |event: &Event<'_>| predecessors.get(&(event.chain(), event.get_class())) == Some(&event.sequence());
+            // The answer can lack the neighbouring poses of a predecessor, so only its own zone and pose count.
+            let is_located = |event: &Event<'_>| {
+                let (zone, pose) = (event.zone().unwrap_or_default(), event.pose());
+                let mut filters = filters.iter().map(|site| &site.filter);
+                filters.any(|filter| {
+                    !filter.has_shape() || filter.matches_header(event.event_type(), zone, pose, event.is_urgent())
+                })
+            };
+            let is_predecessor = |event: &Event<'_>| {
+                predecessors.get(&(event.chain(), event.get_class())) == Some(&event.sequence()) && is_located(event)
+            };
             let (events, mut ignored) =
                 (answer.loaded_events().filter(is_predecessor), (SearchFields::default(), FieldStatistics::default()));
             matches.extend(filter_events(&answer, &filters, events, &mut ignored.0, &mut ignored.1)?);

@@ -240,9 +240,13 @@ impl Service {
         let is_regular =
             !is_forked && stream.class == StreamClass::Sealed && robot.keys.iter().all(|key| key.revocation.is_none());
         let can_prefilter = |candidate: &mut Candidate| {
-            candidate.site_index.filter(|_| is_regular).is_some_and(|index| match &step.reduction {
-                Reduction::Count(fields) => Counter::new(fields, &step.sites[index]).is_certain(candidate.bounds),
-                _ => step.sites[index].filter.has_payload_conditions(),
+            let has_one_location =
+                |index: &usize| step.sites[*index].filter.fixed_machines.is_constant(stream.chain, candidate.bounds);
+            candidate.site_index.filter(|_| is_regular).filter(has_one_location).is_some_and(|index| {
+                match &step.reduction {
+                    Reduction::Count(fields) => Counter::new(fields, &step.sites[index]).is_certain(candidate.bounds),
+                    _ => step.sites[index].filter.has_payload_conditions(),
+                }
             })
         };
         let mut prefiltered = Vec::from_iter(candidates.extract_if(.., can_prefilter));
