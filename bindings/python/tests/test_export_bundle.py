@@ -48,7 +48,9 @@ def test_raises_after_writing_a_bundle_without_a_required_cosignature(
     assert (directory / "incident.cbb").read_bytes().startswith(b"cbb bundle\n")
 
 
-def test_query_warns_of_an_unknown_type_as_an_export_does(fleet: Fleet) -> None:
+def test_query_warns_of_an_unknown_type_as_an_export_does(isolated_fleet: Fleet) -> None:
+    # In a shared site, a further warning names the robots of other tests.
+    fleet = isolated_fleet
     with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
         recorder.record("collision")
         # The window ends before the shutdown, so that no warning names an incomplete robot.
@@ -58,10 +60,10 @@ def test_query_warns_of_an_unknown_type_as_an_export_does(fleet: Fleet) -> None:
     assert (len(warnings), result.to_arrow().num_rows) == (1, 1)
 
 
-def test_query_issues_and_lists_the_warnings_of_the_command(fleet: Fleet) -> None:
-    fleet.enroll_robot("silent")
+def test_query_issues_and_lists_the_warnings_of_the_command(isolated_fleet: Fleet) -> None:
+    isolated_fleet.enroll_robot("silent")
     with pytest.warns(RuntimeWarning) as warnings:
-        result = cbb.Client().run_query(fleet.create_selection())
+        result = cbb.Client().run_query(isolated_fleet.create_selection())
     assert [warning["kind"] for warning in result.warnings] == ["robots_incomplete"]
     assert [str(warning.message) for warning in warnings] == [result.warnings[0]["message"]]
     assert (result.is_complete, warnings[0].filename) == (False, __file__)

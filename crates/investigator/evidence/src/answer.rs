@@ -216,6 +216,11 @@ impl Answer {
         &self.robots
     }
 
+    /// Adds `warnings` that the recorder states beside the evidence. A bundle does not have them.
+    pub fn add_warnings(&mut self, warnings: impl IntoIterator<Item = cbb_warning::Warning>) {
+        self.summary.warnings.extend(warnings);
+    }
+
     /// Answers a `selection` that is inside this answer's own, from the same evidence.
     pub fn reselect(self, selection: Selection) -> Result<Self, EvidenceError> {
         selection.validate()?;

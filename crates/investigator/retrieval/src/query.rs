@@ -7,9 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_api::parts::{FRAMES_MEDIA_TYPE, QUERY_PLAN_PATH, QueryPlanRequest};
 use cbb_api::query::{QueryFormat, SelectionRequest};
+use cbb_api::warnings::read_warnings;
 use cbb_api::{ApiError, Client, Response};
 use cbb_evidence::{Answer, DecodeOptions, SectionEvaluator, Threads};
 use cbb_spill::retain_bytes;
+use cbb_warning::WarningKind;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
@@ -109,6 +111,8 @@ async fn run_blocking<T: Send + 'static, E: ToString + Send + 'static>(
 
 async fn evaluate_plan(client: &Client, plan: Response, verify_seals: bool) -> Result<Answer, ApiError> {
     let endpoint = &plan.endpoint().to_owned();
+    let mut warnings = read_warnings(&plan);
+    warnings.retain(|warning| warning.kind != WarningKind::WarningsUnavailable);
     let create_truncation_error = || create_error(endpoint, "the plan ends early");
     let mut plan = read_plan(client, plan).await?.ok_or_else(create_truncation_error)?;
     let registry = plan.own_sections.try_next().await?.ok_or_else(create_truncation_error)?;
@@ -124,7 +128,9 @@ async fn evaluate_plan(client: &Client, plan: Response, verify_seals: bool) -> R
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let sections: Vec<_> = jobs.try_buffer_unordered(thread_count).try_collect().await?;
     let claims = serde_json::from_slice(&claims).map_err(|error| create_error(endpoint, error))?;
-    run_blocking(endpoint, move || evaluator.finish(sections, &claims, &Threads)).await
+    let mut answer = run_blocking(endpoint, move || evaluator.finish(sections, &claims, &Threads)).await?;
+    answer.add_warnings(warnings);
+    Ok(answer)
 }
 
 #[cfg(test)]

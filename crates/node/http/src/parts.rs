@@ -121,7 +121,11 @@ async fn plan_query(
     if let Some(format) = request.format.filter(|_| !is_for_client) {
         return Ok(compress_text(state.node.platform.clone(), &headers, format, render_result(result, format, true)));
     }
-    Ok(respond_with_frames(describe_result(&result), result.into_query_plan(&issuer)))
+    // The client derives the other warnings from the evidence.
+    let mut warnings = result.get_answer().get_summary().warnings.clone();
+    warnings.retain(|warning| warning.kind == cbb_warning::WarningKind::ObserversIncomplete);
+    let headers = (describe_result(&result), cbb_api::warnings::encode_warnings(&warnings));
+    Ok(respond_with_frames(headers, result.into_query_plan(&issuer)))
 }
 
 /// Streams the sections that a plan's ticket lists, to the user of that plan.

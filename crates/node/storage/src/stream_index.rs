@@ -98,6 +98,11 @@ impl StreamIndex<'_> {
         Ok(Some(records))
     }
 
+    /// Returns the result of `operation` on this index without the archive's pages: each archived extent is one block.
+    pub fn search_without_archive<T>(&self, operation: impl FnOnce(&StreamIndex<'_>) -> T) -> T {
+        operation(&StreamIndex(&self.0.without_extents()))
+    }
+
     /// As [`Store::find_first_block`].
     pub fn find_first_block(
         &self,

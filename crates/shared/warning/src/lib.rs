@@ -89,6 +89,8 @@ pub enum WarningKind {
     RobotsSuspended,
     /// A rollback or a restore has lost changes of the registry before the answer's period.
     EarlierRegistryGap,
+    /// A robot that the selection does not name can lack events, and those can name a selected robot as a subject.
+    ObserversIncomplete,
     /// A kind of a later release. The warning's severity and message still apply.
     #[serde(other)]
     Other,
@@ -124,6 +126,7 @@ impl WarningKind {
             | Self::RecordingOrderOnly
             | Self::PathHasOmissions
             | Self::EarlierRegistryGap
+            | Self::ObserversIncomplete
             | Self::TimeUncertain => Severity::Caution,
             Self::ContextOmitted
             | Self::RobotsSuspended

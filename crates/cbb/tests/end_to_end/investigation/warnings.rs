@@ -118,3 +118,53 @@ async fn field_search_counts_what_it_cannot_evaluate_online_and_offline() {
         cluster.run(&format!("search {source} --field range>1,5")).await.assert_error(2, "not a number");
     }
 }
+
+/// Returns the names in the `observers_incomplete` warning of the query of `selection`.
+async fn list_incomplete_observers(cluster: &TestCluster, selection: &str) -> String {
+    let answer = crate::robot_session::run_query(cluster, selection).await;
+    let mut warnings = answer["warnings"].as_array().unwrap().iter();
+    let message = warnings.find(|warning| warning["kind"] == "observers_incomplete").map(|warning| &warning["message"]);
+    message.map_or("", |message| message.as_str().unwrap().split_once(": ").unwrap().1.trim_end_matches('.')).into()
+}
+
+#[tokio::test]
+async fn query_of_a_robot_names_an_observer_that_has_not_uploaded() {
+    let cluster = start_with_robots("", &["cart", "controller", "healthy", "spare"]).await;
+    cluster.run("robot suspend spare").await.assert_success();
+    let start = Timestamp::now();
+    record_with(&cluster, "controller", "--offline", &[json!({"type": "order", "subjects": ["cart"]})]).await;
+    let selection = format!("{} --robot cart", close_window(&cluster, start, &["cart", "healthy"]).await);
+    assert_eq!(list_incomplete_observers(&cluster, &format!("{selection} --require-complete")).await, "controller");
+    let export = cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    assert!(export.stderr.contains("a selected robot: controller"), "{export:?}");
+    let answer = crate::robot_session::run_query(&cluster, &selection).await;
+    let request = json!({"site": "plant", "from": answer["from"], "to": answer["to"], "robots": ["cart"]});
+    let evaluated = cbb_retrieval::fetch_answer(cluster.nodes.client(), serde_json::from_value(request).unwrap()).await;
+    assert_eq!(json!(evaluated.unwrap().get_summary().warnings), answer["warnings"]);
+
+    close_window(&cluster, start, &["controller"]).await;
+    assert_eq!(list_types(&crate::robot_session::run_query(&cluster, &selection).await["events"]), ["order"]);
+    assert_eq!(list_incomplete_observers(&cluster, &selection).await, "");
+}
+
+#[tokio::test]
+async fn query_of_a_robot_names_an_observer_only_in_the_window_of_its_loss() {
+    let robots = ["cart", "crashed", "dropping"];
+    let cluster = start_with_robots("", &robots).await;
+    let earlier = close_window(&cluster, Timestamp::now(), &robots).await;
+    let start = Timestamp::now();
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "crashed", "");
+    agent.save_event(json!({"type": "tick"})).await;
+    agent.kill().await;
+    let oversized = json!({"type": "x".repeat(1000)});
+    crate::robot_session::run_agent(&cluster, "dropping", "", &format!("{oversized}\n")).await;
+    let during = close_window(&cluster, start, &robots).await;
+    close_window(&cluster, start, &robots).await;
+    let later = close_window(&cluster, Timestamp::now(), &robots).await;
+    for (window, expected) in [(earlier, ""), (during, "crashed, dropping"), (later, "")] {
+        let answer = crate::robot_session::run_query(&cluster, &window).await;
+        let incomplete = Vec::from_iter(BTreeSet::from_iter(list_field(&answer["incomplete"], "robot"))).join(", ");
+        let observers = list_incomplete_observers(&cluster, &format!("{window} --robot cart")).await;
+        assert_eq!([incomplete, observers], [expected; 2], "{window}");
+    }
+}

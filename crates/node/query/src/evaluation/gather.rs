@@ -167,6 +167,12 @@ impl QuerySession {
         Arc::make_mut(&mut loader.header).is_fork_absence_confirmed =
             plans.iter().all(|plan| plan.is_available && !plan.omissions.has_unreadable());
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
+        let observers = plans.iter().filter(|plan| {
+            !named_robots.is_empty()
+                && !named_robots.contains(&plan.robot.name)
+                && self.can_lack_events(plan, site, selection)
+        });
+        loader.incomplete_observers = observers.map(|plan| plan.robot.name.clone()).collect();
         plans.retain(|plan| {
             let is_requested = named_robots.is_empty() || named_robots.contains(&plan.robot.name);
             !plan.replica_ranges.is_empty()
@@ -176,6 +182,20 @@ impl QuerySession {
         let limited_plans = plans.iter().filter(|plan| !plan.omissions.is_empty());
         loader.omissions = limited_plans.map(|plan| (plan.robot.id, plan.omissions.clone())).collect();
         Ok((loader, plans))
+    }
+
+    /// Returns whether the unselected robot of `plan` can have events in the window that its lookup did not see.
+    fn can_lack_events(&self, plan: &RobotPlan, site: &Site, &Selection { from, to, .. }: &Selection) -> bool {
+        let robot = &plan.robot;
+        let is_suspended = || {
+            let changes = self.state.get_service_changes(robot.id);
+            changes
+                .iter()
+                .rfind(|change| change.since <= to)
+                .is_some_and(|change| change.is_suspended && change.since <= from)
+        };
+        let has_new_chain = robot.chains.iter().skip(1).any(|chain| (from..=to).contains(&chain.registered_at));
+        (!plan.is_window_stored || has_new_chain) && robot.was_in_site(site.id, from, to) && !is_suspended()
     }
 
     /// Loads everything else that the answer needs, once `loader` has the window.

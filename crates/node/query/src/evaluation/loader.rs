@@ -11,6 +11,7 @@ use cbb_evidence::{
 };
 use cbb_format::{ChainId, Finding, NameHash, RobotId, Segment, SequenceRange, SequenceSet, StreamClass};
 use cbb_platform::WorkClass;
+use cbb_warning::{Warning, WarningKind};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
@@ -136,6 +137,8 @@ pub(crate) struct Loader<'a> {
     only_targets: Option<BTreeMap<ChainId, SequenceSet>>,
 
     pub(crate) omissions: BTreeMap<RobotId, Omissions>,
+    /// The robots that the selection does not name, and that can lack events of the window.
+    pub(crate) incomplete_observers: Vec<String>,
     /// The robots of which a record with expired payloads was read.
     expired_robots: BTreeSet<RobotId>,
     /// The findings that this node has reported and the registry does not have yet.
@@ -185,6 +188,7 @@ impl<'a> Loader<'a> {
             decoding_slots: Semaphore::new(session.platform.executor.get_parallelism()),
             keeps_payloads: false,
             omissions: BTreeMap::new(),
+            incomplete_observers: Vec::new(),
             expired_robots: BTreeSet::new(),
 
             target_statuses: Vec::new(),
@@ -552,7 +556,10 @@ impl<'a> Loader<'a> {
         self.record_expired_payloads().await?;
         let (header, robots, sites) = (Arc::unwrap_or_clone(self.header), self.robots, self.session.sites.clone());
         let job = move || sites.assemble(assemble, header, robots.into_values().collect());
-        let answer = self.session.platform.run_blocking(WorkClass::Query, job).await?;
+        let mut answer = self.session.platform.run_blocking(WorkClass::Query, job).await?;
+        self.incomplete_observers.sort_unstable();
+        let label = "These other robots can lack events of the window, and such an event can name a selected robot";
+        answer.add_warnings(Warning::from_names(WarningKind::ObserversIncomplete, label, &self.incomplete_observers));
         self.session.timer.end_phase("order");
         Ok(answer)
     }

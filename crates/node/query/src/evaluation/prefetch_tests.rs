@@ -166,6 +166,7 @@ impl Replica {
             retention_cutoff: i64::MIN,
         };
         let robot = RobotReadRequest {
+            window_chain: None,
             robot: self.status.key.robot,
             enrolled_at: START,
             moved_at: i64::MIN,

@@ -42,6 +42,8 @@ pub(crate) struct RobotReadRequest {
     pub(crate) needs_genesis: bool,
     /// The chains that were enrolled after the window, each with the bound that this gives for its start.
     pub(crate) later_chains: Vec<(ChainId, i64)>,
+    /// For a robot with several chains: the last one that was registered before the window, or else the first.
+    pub(crate) window_chain: Option<ChainId>,
     pub(crate) read_request: ReadRequest,
     pub(crate) revocations: Revocations,
     /// The replica that attaches records. Every other one leaves a window to it, unless it expects to hold more of that.
@@ -54,6 +56,14 @@ pub(crate) struct RobotReadRequest {
 pub(crate) struct IndexLookup {
     pub(crate) scope: LookupScope,
     pub(crate) robots: Vec<RobotReadRequest>,
+}
+
+/// One replica's view of one robot.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RobotLookup {
+    pub(crate) streams: Vec<StreamLookup>,
+    /// For a [`ReadRequest::UnselectedRobot`]: whether the searched index had every event of the window.
+    pub(crate) is_window_stored: bool,
 }
 
 /// One replica's view of one stream.
@@ -118,8 +128,8 @@ pub(crate) struct StreamSearch {
 
 impl QuorumRead for IndexLookup {
     const METHOD: &'static str = "query.index_lookup";
-    /// The streams of each robot, in the order of the request.
-    type Reply = Vec<Vec<StreamLookup>>;
+    /// In the order of the request.
+    type Reply = Vec<RobotLookup>;
 
     fn list_robots(&self) -> Vec<RobotId> {
         self.robots.iter().map(|read_request| read_request.robot).collect()

@@ -49,6 +49,8 @@ pub(crate) struct RobotPlan {
     pub(crate) replica_sets: Vec<ReplicaSet>,
     /// Whether a replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
+    /// As [`crate::lookup::messages::RobotLookup::is_window_stored`].
+    pub(crate) is_window_stored: bool,
     pub(crate) omissions: Omissions,
     /// The saved entries of each chain that a type filter makes unnecessary.
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
@@ -215,6 +217,7 @@ impl RobotPlan {
             saved_sequences: Vec::new(),
             replica_sets: Vec::new(),
             spans_window: false,
+            is_window_stored: false,
             omissions: Omissions::default(),
             skipped: Vec::new(),
             unlinked_sequences: Vec::new(),
@@ -295,6 +298,7 @@ impl RobotPlan {
         self.omissions.lost_spans.extend(later.omissions.lost_spans);
         self.omissions.recovery = later.omissions.recovery;
         self.is_available &= later.is_available;
+        self.is_window_stored &= later.is_window_stored;
         self.has_loss_declaration |= later.has_loss_declaration;
         self.lacks_loss_declaration |= later.lacks_loss_declaration;
         self.payload_bytes += later.payload_bytes;

@@ -14,7 +14,7 @@ use futures::future::{join_all, try_join_all};
 
 use crate::QueryError;
 use crate::lookup::lost_ranges::iter_lost_ranges;
-use crate::lookup::messages::{ContainsEntries, IndexLookup, ReadRecords, ReadRequest, RobotReadRequest};
+use crate::lookup::messages::{ContainsEntries, IndexLookup, ReadRecords, ReadRequest, RobotLookup, RobotReadRequest};
 use crate::lookup::presence_proof::PresenceProof;
 use crate::lookup::revoked_keys::Revocations;
 use crate::lookup::scope::LookupScope;
@@ -51,6 +51,10 @@ fn create_lookup(
             // An enrolment registers the first chain.
             needs_genesis: robot.chains.len() > 2,
             later_chains: starts.filter(|&(_, start)| start > scope.window.add_max_delay().to).collect(),
+            window_chain: (robot.chains.len() > 1).then(|| {
+                let chain = robot.chains.iter().rfind(|chain| chain.registered_at <= scope.window.from);
+                chain.unwrap_or(&robot.chains[0]).id
+            }),
             moved_at: moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN),
             read_request: read_request.clone(),
             revocations: Revocations::new(robot),
@@ -92,7 +96,8 @@ impl Planner {
             if let ReadRequest::Window { accepts_seals } = &mut read_request {
                 *accepts_seals = false;
             }
-            let mut plan = RobotPlan { has_window: true, ..RobotPlan::new(robot.clone(), true) };
+            let mut plan =
+                RobotPlan { has_window: true, is_window_stored: true, ..RobotPlan::new(robot.clone(), true) };
             for window in self.sites.list_windows(&get_record(&robot), scope.window) {
                 let read_requests = vec![(robot.clone(), read_request.clone())];
                 for part in self.plan_shards(&LookupScope { window, ..scope.clone() }, read_requests).await? {
@@ -136,12 +141,13 @@ impl Planner {
         let (mut plans, replica_sets) = (Vec::with_capacity(read_requests.len()), list_replica_sets(shard));
         let mut is_divided = shard.previous.is_empty();
         while !read_requests.is_empty() {
-            let (mut streams, is_quorum) = self.look_up_shard(scope, shard, &read_requests, is_divided).await?;
+            let (mut streams, stored_flags, is_quorum) =
+                self.look_up_shard(scope, shard, &read_requests, is_divided).await?;
             let mut robots = Vec::from_iter(read_requests.iter().map(|_| Vec::new()));
             streams.iter_mut().for_each(|(stream, views)| robots[views.robot_index].push((*stream, views)));
             let proofs = self.take_proofs(&mut robots, &replica_sets, is_quorum).await;
-            for (((robot, read_request), streams), presence) in
-                std::mem::take(&mut read_requests).into_iter().zip(robots).zip(proofs)
+            for ((((robot, read_request), streams), presence), is_stored) in
+                std::mem::take(&mut read_requests).into_iter().zip(robots).zip(proofs).zip(stored_flags)
             {
                 let has_entries = |views: &StreamViews| views.iter_searches().any(|search| !search.is_absence);
                 let is_registered = |seal: &cbb_format::Seal| robot.get_key(seal.key_id).is_some();
@@ -167,6 +173,7 @@ impl Planner {
                     (plan.omissions.recovery, plan.has_window) =
                         (recovery, !matches!(read_request, ReadRequest::Requests(_)));
                     plan.holes = holes;
+                    plan.is_window_stored = is_stored && !streams.iter().any(|(_, views)| views.has_omitted_entry());
                     // An import adds nothing to an unbroken run of a robot's only chain, except a fork.
                     if matches!(read_request, ReadRequest::Window { .. })
                         && self.shards.state.imports.has_robot(&plan.robot)
@@ -184,7 +191,8 @@ impl Planner {
         Ok(plans)
     }
 
-    /// Returns the replicas' views of the streams of `read_requests`, and whether a quorum answered. With
+    /// Returns the replicas' views of the streams of `read_requests`, for each request whether a replica has stated
+    /// [`RobotLookup::is_window_stored`], and whether a quorum answered. With
     /// `is_divided`, each of two replicas searches half of the windows, and the other confirms by its ranges.
     async fn look_up_shard(
         &self,
@@ -192,7 +200,7 @@ impl Planner {
         shard: &Shard,
         read_requests: &[(Arc<Robot>, ReadRequest)],
         is_divided: bool,
-    ) -> Result<(Streams, bool), QueryError> {
+    ) -> Result<(Streams, Vec<bool>, bool), QueryError> {
         let (mut lookup, mut nodes) = (create_lookup(&self.shards.state, scope, read_requests), shard.replicas);
         self.shards.cluster.sort_by_preference(&mut nodes);
         let divided = lookup.robots.iter_mut().filter(|robot| {
@@ -228,12 +236,18 @@ impl Planner {
 
         let QuorumReplies { replies, is_quorum, complete_since } = self.shards.read_quorum(shard, lookup).await?;
         let spare_reply = spare_reply.filter(|_| replies.iter().all(|(node, _)| *node != spare_node));
+        let is_stored = |index| {
+            replies
+                .iter()
+                .any(|(_, robots)| robots.get(index).is_some_and(|robot: &RobotLookup| robot.is_window_stored))
+        };
+        let stored_flags = Vec::from_iter((0..read_requests.len()).map(is_stored));
         let (mut streams, mut are_all_current) = (group_by_stream(replies), false);
         if let Some(reply) = spare_reply.filter(|_| streams.values().any(StreamViews::has_needed_difference))
             && let Ok(Ok(ShardResponse::Answered { reply, is_up_to_date, .. })) = reply.await
         {
             are_all_current = is_quorum && is_up_to_date && shard.previous.is_empty();
-            for lookup in reply.into_iter().flatten() {
+            for lookup in reply.into_iter().flat_map(|robot| robot.streams) {
                 let views = streams.get_mut(&lookup.stream).filter(|views| views.has_needed_difference());
                 views.into_iter().zip([lookup]).for_each(|(views, lookup)| views.add_spare_view(spare_node, lookup));
             }
@@ -246,7 +260,7 @@ impl Planner {
             let now = self.shards.cluster.platform.clock.get_wall_time();
             streams.values_mut().for_each(|views| views.omit_entries_in_flight(now));
         }
-        Ok((streams, is_quorum))
+        Ok((streams, stored_flags, is_quorum))
     }
 
     /// Removes the streams that are stored under the id of a robot and are not that robot's. Another history of the

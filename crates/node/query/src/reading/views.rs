@@ -6,7 +6,7 @@ use cbb_control_state::ReplicaSet;
 use cbb_evidence::{Inventory, Searches, SkippedEntries};
 use cbb_format::{NANOSECONDS_PER_SECOND, NodeId, SequenceRange, SequenceSet, StreamKey};
 
-use crate::lookup::messages::{StreamLookup, StreamSearch};
+use crate::lookup::messages::{RobotLookup, StreamLookup, StreamSearch};
 use crate::lookup::presence_proof::PresenceProof;
 use crate::rpc::reconcile::{BranchCheck, Holding, ReplicaRange, list_branch_checks, split_by_replicas};
 
@@ -30,11 +30,11 @@ pub(crate) struct StreamViews {
 }
 
 /// Groups the `replies` of a quorum, each of which has the streams of the same robots.
-pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<Vec<StreamLookup>>)>) -> BTreeMap<StreamKey, StreamViews> {
+pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<RobotLookup>)>) -> BTreeMap<StreamKey, StreamViews> {
     let mut streams = BTreeMap::new();
     for (node, robots) in replies {
-        for (robot_index, lookups) in robots.into_iter().enumerate() {
-            for lookup in lookups {
+        for (robot_index, robot) in robots.into_iter().enumerate() {
+            for lookup in robot.streams {
                 let create = || StreamViews {
                     robot_index,
                     is_same_branch: false,
@@ -123,6 +123,11 @@ impl StreamViews {
         self.iter_searches().any(|search| {
             search.spans_window && !self.in_flight.is_some_and(|in_flight| search.needed.overlaps(in_flight))
         })
+    }
+
+    /// Returns whether [`Self::omit_entries_in_flight`] has left out an entry that a search needed.
+    pub(crate) fn has_omitted_entry(&self) -> bool {
+        self.in_flight.is_some_and(|in_flight| self.iter_searches().any(|search| search.needed.overlaps(in_flight)))
     }
 
     fn list_holdings(&self) -> Vec<Holding<'_>> {
@@ -319,7 +324,9 @@ mod tests {
     }
 
     fn combine_lookups(lookups: [StreamLookup; 2]) -> StreamViews {
-        let replies = (1..).zip(lookups).map(|(id, lookup)| (NodeId(id), vec![vec![lookup]]));
+        let replies = (1..)
+            .zip(lookups)
+            .map(|(id, lookup)| (NodeId(id), vec![RobotLookup { streams: vec![lookup], ..Default::default() }]));
         let mut views = group_by_stream(replies.collect()).pop_first().unwrap().1;
         views.compare_branches();
         views

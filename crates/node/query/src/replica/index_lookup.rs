@@ -7,7 +7,8 @@ use std::time::Duration;
 use cbb_causality::Window;
 use cbb_evidence::{Feature, Request, SkippedEntries};
 use cbb_format::{
-    ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamKey, Summary, SummaryFlags, TimeInterval,
+    ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags,
+    TimeInterval,
 };
 use cbb_storage::{BlockSummary, SearchInterrupt, Store, StreamIndex, StreamStatus};
 use futures::{StreamExt, TryStreamExt};
@@ -15,7 +16,8 @@ use futures::{StreamExt, TryStreamExt};
 use crate::lookup::later_chains::{find_later_start, is_later_chain_needed};
 use crate::lookup::lookup_interrupt::{LookupInterrupt, StatementRequest};
 use crate::lookup::lost_ranges::{find_destroyed_spans, find_missing_predecessors};
-use crate::lookup::messages::{IndexLookup, ReadRequest, RobotReadRequest, StreamLookup, StreamSearch};
+use crate::lookup::messages::{IndexLookup, ReadRequest, RobotLookup, RobotReadRequest, StreamLookup, StreamSearch};
+use crate::lookup::observer_coverage::is_window_stored;
 use crate::lookup::record_search::{MAX_FORK_LINK_ENTRIES, RecordSearch, add_links_to_trunk};
 use crate::lookup::scope::LookupScope;
 use crate::lookup::window_lookup::{LookupContext, Subject, look_up_window};
@@ -62,12 +64,12 @@ enum Supplement {
 }
 
 impl Service {
-    pub(crate) async fn look_up_index(&self, request: IndexLookup) -> Result<Vec<Vec<StreamLookup>>, ServiceError> {
+    pub(crate) async fn look_up_index(&self, request: IndexLookup) -> Result<Vec<RobotLookup>, ServiceError> {
         let scope = &request.scope;
         let context = Arc::new(LookupContext::new(scope.clone(), self.source_lists.clone()));
         let deadline = tokio::time::Instant::now() + ARCHIVE_TIMEOUT;
         let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
-        let mut reply: Vec<Vec<StreamLookup>> = request.robots.iter().map(|_| Vec::new()).collect();
+        let mut reply = Vec::from_iter(request.robots.iter().map(|_| RobotLookup::default()));
         // The ranges are read before the indexes, so every entry that they name is considered.
         let mut subjects = Vec::with_capacity(reply.len());
         for (robot_index, mut robot) in request.robots.into_iter().enumerate() {
@@ -101,19 +103,22 @@ impl Service {
             let requests = shared.iter().enumerate().map(|(index, subject)| (subject.status.key, index)).collect();
             let (context, arguments) = (context.clone(), shared.clone());
             let look_up = move |index: &StreamIndex<'_>, subject_index: &usize| {
-                look_up_stream(index, &context, &arguments[*subject_index]).or_else(|interrupt| match interrupt {
+                let subject = &arguments[*subject_index];
+                let outcome = look_up_stream(index, &context, subject).or_else(|interrupt| match interrupt {
                     LookupInterrupt::MissingSeal(sequence) => Ok(Outcome::Interrupted(Supplement::Seal(sequence))),
                     LookupInterrupt::MissingPrefix(sequence) => Ok(Outcome::Interrupted(Supplement::Prefix(sequence))),
                     LookupInterrupt::MissingStatements(request) => {
                         Ok(Outcome::Interrupted(Supplement::Statements(request)))
                     }
                     LookupInterrupt::Index(interrupt) => Err(interrupt),
-                })
+                })?;
+                Ok((outcome, is_observer_stored(index, &context.scope, subject)?))
             };
             let outcomes = self.store.search_readable_streams(requests, Some(deadline), look_up).await?;
             let mut repetitions = Vec::new();
-            for (subject, (outcome, unreadable)) in shared.iter().zip(outcomes) {
+            for (subject, ((outcome, is_stored), unreadable)) in shared.iter().zip(outcomes) {
                 check_ranges(&self.store, &subject.status)?;
+                reply[subject.robot_index].is_window_stored |= is_stored;
                 let mut lookup = match outcome {
                     Outcome::Irrelevant if unreadable.is_empty() => continue,
                     Outcome::Irrelevant => describe_stream(&subject.status, Some(StreamSearch::default())),
@@ -152,7 +157,7 @@ impl Service {
                         });
                     entry_count += search.needed.get_count() - search.skippable.sequences.get_count();
                 }
-                reply[subject.robot_index].push(lookup);
+                reply[subject.robot_index].streams.push(lookup);
             }
             subjects = futures::stream::iter(repetitions).buffered(MAX_CONCURRENT_SEAL_READS).try_collect().await?;
         }
@@ -284,6 +289,19 @@ fn answer_requests(
 
 fn check_entry_count(entry_count: u64, scope: &LookupScope) -> Result<(), ServiceError> {
     if entry_count > scope.max_entry_count { Err(ServiceError::TooLarge { entry_count }) } else { Ok(()) }
+}
+
+/// Returns [`RobotLookup::is_window_stored`], as far as `subject` shows it.
+fn is_observer_stored(
+    index: &StreamIndex<'_>,
+    scope: &LookupScope,
+    subject: &Subject,
+) -> Result<bool, SearchInterrupt> {
+    let Subject { robot, status, .. } = subject;
+    Ok(matches!(robot.read_request, ReadRequest::UnselectedRobot)
+        && status.key.class == StreamClass::Sealed
+        && robot.window_chain.is_none_or(|chain| chain == status.key.chain)
+        && is_window_stored(index, status, scope.window, &scope.get_clock_policy(robot.enrolled_at))?)
 }
 
 fn look_up_stream(
