@@ -68,6 +68,8 @@ The change of the transfers' limit costs about 10 ms where a real queue exists. 
 | `disk_mb_s = 120` | 4.7 s; 168 ms | 4.2 s; 180 ms |
 | `link_mbit_s = 700` | 4.9 s; 180 ms | 3.9 s; 188 ms |
 
+The capped node's live p99 was a regression, which [a comparison of the two live links](../bugs/robot/growing-queue-caused-no-hedge.md) has since fixed.
+
 ## What remains
 
 - A stopped or capped node still adds 1 to 2.4 s to this short storm, so those cases miss 1.25 times the dead node's time. A robot needs some hundred milliseconds to notice the node, and again to take its segments back.
@@ -76,7 +78,5 @@ The change of the transfers' limit costs about 10 ms where a real queue exists. 
 - One simulator thread with 2,500 robots and 40% of a core saved 0.6 of 3.75 million events in 70 s before the larger write, and all of them in 39 to 62 s with it. With 100 robots it needs 4 to 8 s.
   Before that change each connection wrote once in 1.2 s, and a window still grows only once in each such round.
 - A slow node stitches its own shards, and nothing moves that work.
-- **A deep queue in front of one node now delays its robots' live segments**: the p99 rose from 176 to 344 ms, and is 786 ms with three times the backlog. The probable cause is that backlog no longer yields to that queue,
-  while the hedge delay of those robots grows with it, so that they stay. A fix would move the live lane to a standby whose answers are much faster.
 - A group with two machines at half speed drained at about half speed at full size. Both had 0.3 to 0.5 idle cores, and still coordinated two thirds of the backlog, because every quorum needs one of them
   and all three nodes were equally late. Moving that verification to the healthy node needs a signal from the nodes.

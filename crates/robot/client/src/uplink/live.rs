@@ -13,9 +13,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::connector::{Connector, Demand};
 use super::link::{Link, SLOW_HANDSHAKE_DURATION};
+use super::link_comparison::LinkComparison;
 use super::position::StoredPosition;
 use super::probes::Probes;
-use crate::pacer::FAST_PROBE_INTERVAL;
+use crate::pacer::{FAST_PROBE_INTERVAL, Pacer};
 use crate::shared::Shared;
 use crate::spool::LivePriority;
 
@@ -99,6 +100,7 @@ struct LiveLane {
     should_seal_anchor: bool,
     probed_at: Instant,
     probes: Probes,
+    link_comparison: LinkComparison,
     /// Whether the anchor that a shutdown waits for has been requested before.
     has_requested_final_anchor: bool,
     holdings_at: Option<Instant>,
@@ -130,6 +132,7 @@ pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
         should_seal_anchor: true,
         probed_at: now,
         probes: Probes::new(now),
+        link_comparison: LinkComparison::new(),
         has_requested_final_anchor: false,
         holdings_at: None,
         return_at: now,
@@ -168,6 +171,12 @@ async fn exchange_frames(link: &mut Option<Box<Link>>) -> io::Result<NodeMessage
             return Ok(message);
         }
     }
+}
+
+/// Returns the time within which a healthy node answers a segment on `link`.
+fn get_usual_answer_delay(pacer: &Pacer, link: &Link) -> Duration {
+    // A busy node also delays handshakes and time requests, so the last round trip would hide its lateness.
+    pacer.get_min_round_trip().min(link.round_trip) * 2 + USUAL_ANSWER_DELAY
 }
 
 /// Returns how long a segment can wait in the queue of `link`'s node, or zero with unlimited credit.
@@ -234,6 +243,7 @@ impl LiveLane {
         let has_sent = self.send_segments(&mut deadline);
         self.send_time_requests(has_sent, &mut deadline);
         self.check_probe(&mut deadline);
+        self.compare_links(&mut deadline);
         // What was just sent has deadlines too.
         if self.close_dead_link(&mut deadline) || self.should_change_primary(&mut deadline) {
             return Some(now);
@@ -319,7 +329,10 @@ impl LiveLane {
         if standby.silent_since.is_some() || !deadline.is_due(standby.retry_at) {
             return false;
         }
-        if self.is_late(primary, deadline) || primary.retry_at > deadline.now {
+        if self.is_late(primary, deadline)
+            || primary.retry_at > deadline.now
+            || self.link_comparison.get_primary_deadline(primary, standby).is_some_and(|time| deadline.is_due(time))
+        {
             return true;
         }
         // A limited credit disables hedges, so it must not keep the lane on one slow node beside an idle one.
@@ -392,10 +405,8 @@ impl LiveLane {
         // Beside this robot's backlog, the link's queue is the likely cause of a late answer, and waiting would add to it.
         let oldest = primary.unanswered.iter().find(|segment| segment.sent_at > self.saved_segment_sent_at);
         let is_answer_late = oldest.is_some_and(|segment| {
-            // A busy node also delays handshakes and time requests, so the last round trip would hide its lateness.
             let pacer = self.shared.pacer.lock();
-            let round_trip = pacer.get_min_round_trip().min(primary.round_trip);
-            now > segment.sent_at + round_trip * 2 + USUAL_ANSWER_DELAY && pacer.sum_windows() == 0
+            now > segment.sent_at + get_usual_answer_delay(&pacer, primary) && pacer.sum_windows() == 0
         });
         // A batch waits for the answer to the last, so it grows with the node's queue. A robot that the node serves at
         // once may send a second, so that an event does not wait for the write of a heartbeat.
@@ -518,6 +529,15 @@ impl LiveLane {
         {
             other_link.request_time(&self.shared, now);
             self.probes.start_comparison(now);
+        }
+    }
+
+    fn compare_links(&mut self, deadline: &mut Deadline) {
+        let [Some(primary), Some(standby)] = &mut self.links else { return };
+        let usual_delay = get_usual_answer_delay(&self.shared.pacer.lock(), primary);
+        if self.link_comparison.get_start_time(primary, standby, usual_delay).is_some_and(|time| deadline.is_due(time))
+        {
+            self.link_comparison.start(&self.shared, primary, standby, deadline.now);
         }
     }
 

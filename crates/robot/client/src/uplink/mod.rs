@@ -4,6 +4,7 @@ mod answer_delays;
 mod backlog;
 mod connector;
 mod link;
+mod link_comparison;
 mod live;
 mod paced_stream;
 mod position;

@@ -47,6 +47,8 @@ pub enum Answer {
 pub struct Slowness {
     /// The delay of each answer to a time request.
     pub time_delay: Duration,
+    /// The delay of all other answers, as behind a queue in the network.
+    pub queue_delay: Duration,
     /// The time between two answers on a backlog connection, and before the first.
     pub backlog_delay: Duration,
     /// Each time request stops all tasks for this long, also the robot's.
@@ -315,6 +317,9 @@ async fn serve_robot(
                     store.holdings.push(holdings);
                 }
             }
+        }
+        if !slowness.queue_delay.is_zero() {
+            delayed_replies.extend(replies.drain(..).map(|reply| (Instant::now() + slowness.queue_delay, reply)));
         }
         replies.iter().for_each(|reply| writer.queue_frame(reply, None));
         writer.flush().await?;

@@ -125,3 +125,33 @@ async fn stays_with_its_node_when_all_replicas_limit_their_credit() {
         assert_eq!(robot.get_status().node, Some(PREFERRED_NODE));
     }
 }
+
+/// Lets the queue of each of `nodes` grow to 800 ms in 8 s. Returns the highest number of unsaved entries.
+async fn record_beside_growing_queues(cluster: &FakeCluster, robot: &Robot, nodes: &[NodeId]) -> u64 {
+    let mut max_unsaved_entry_count = 0;
+    for step in 1..=400 {
+        for node in nodes {
+            cluster.set_slowness(*node, Slowness { queue_delay: 2 * step * MILLISECOND, ..Slowness::default() });
+        }
+        record_for(robot, 20 * MILLISECOND).await;
+        max_unsaved_entry_count = max_unsaved_entry_count.max(robot.get_status().unsaved_entry_count);
+    }
+    max_unsaved_entry_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_a_node_behind_a_slowly_growing_queue() {
+    let (cluster, robot) = start_robot_on_preferred_node().await;
+    let max_unsaved_entry_count = record_beside_growing_queues(&cluster, &robot, &[PREFERRED_NODE]).await;
+    assert_ne!(robot.get_status().node, Some(PREFERRED_NODE));
+    let max_latency = EVENT_INTERVAL * max_unsaved_entry_count as u32;
+    assert!(max_latency < 400 * MILLISECOND, "max_latency={max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stays_with_its_node_when_all_replicas_are_behind_growing_queues() {
+    let (cluster, robot) = start_robot_on_preferred_node().await;
+    let nodes: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
+    record_beside_growing_queues(&cluster, &robot, &nodes).await;
+    assert_eq!(robot.get_status().hedge_count, 0);
+}
