@@ -110,11 +110,12 @@ impl Vehicle {
         self.can_have_missed_message = true;
     }
 
-    fn add_order(&mut self, key: OrderKey, token: Option<Token>) {
+    fn add_order(&mut self, key: OrderKey, mut token: Option<Token>) {
         if self.orders.len() == MAX_ORDERS_PER_VEHICLE {
             // Copies leave together, or the last copy would look unambiguous.
             let oldest = self.orders[0].0.clone();
             self.orders.retain(|(key, _)| *key != oldest);
+            token = token.filter(|_| key != oldest);
         }
         self.orders.push_back((key, token));
     }
@@ -236,8 +237,9 @@ impl MessageMapper {
     }
 
     pub(super) fn restore_continuity(&mut self, vehicle: &str, continuity: Continuity, alarms: Alarms) {
-        let restored =
-            Vehicle { continuity, alarms, is_observed: true, can_have_missed_message: true, ..Vehicle::default() };
+        let mut restored = Vehicle { continuity, alarms, is_observed: true, ..Vehicle::default() };
+        // The checkpoint has no orders, so the next one can repeat one of the last run.
+        (restored.can_have_missed_message, restored.can_have_missed_order) = (true, true);
         self.vehicles.insert(vehicle.into(), restored);
     }
 

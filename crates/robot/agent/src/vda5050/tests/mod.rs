@@ -100,6 +100,14 @@ fn keeps_citing_the_matched_order_after_it_is_sent_again() {
 }
 
 #[test]
+fn cites_none_of_any_number_of_identical_orders() {
+    for order_count in 2..=130 {
+        let messages = Vec::from_iter((0..order_count).map(create_order).chain([create_state(0)]));
+        assert_eq!(list_lines(&messages).last().unwrap(), "state", "order_count={order_count}");
+    }
+}
+
+#[test]
 fn cites_neither_of_two_identical_orders() {
     assert_eq!(list_lines(&[create_order(0), create_order(0), create_state(0)]), ["order", "order", "state"]);
 }
@@ -306,6 +314,21 @@ fn records_only_the_alarms_that_changed_across_a_restart() {
     std::mem::forget(checkpoint::PersistentMapper::open(directory.path(), 0, None));
     assert_eq!(run_bridge("MANUAL", collision()), ["state", "error cites=0 urgent", "safety cites=0 urgent"]);
     assert_eq!(run_bridge("NONE", json!([])), ["state", "error_cleared cites=0", "safety cites=0"]);
+}
+
+#[test]
+fn cites_no_order_that_can_repeat_one_from_before_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    for (header_id, expected) in [(0, "state cites=0"), (1, "state")] {
+        let mut state = checkpoint::PersistentMapper::open(directory.path(), 0, None);
+        let mut fixture = Fixture::new(&[]);
+        std::mem::swap(&mut fixture.mapper, &mut state.mapper);
+        for (name, message) in [create_order(header_id), create_state(header_id)] {
+            fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
+        }
+        state.mapper = fixture.mapper;
+        assert_eq!(fixture.output.lines.last().unwrap(), expected);
+    }
 }
 
 #[test]
