@@ -148,6 +148,7 @@ fn compare_events(first: Event<'_>, second: Event<'_>) -> Option<EventChange> {
         "hash" => Event::hash,
         "type" => Event::event_type,
         "redacted" => Event::is_redacted,
+        "payload_deferred" => Event::is_payload_deferred,
         "context" => Event::is_context,
         "saved" => Event::is_saved,
         "forked" => Event::is_forked,

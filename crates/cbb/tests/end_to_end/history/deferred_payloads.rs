@@ -69,11 +69,14 @@ async fn capture_adds_the_payloads_to_events_that_keep_their_times() {
     assert!(sum_file_bytes(&cluster, ".data") < FRAME_BYTES);
     assert_eq!(export_and_verify(&cluster, &selection).await["covered"], json!(["cart"]));
     assert_eq!(read_bundle_payloads(&cluster).await, [const { None }; EVENT_COUNT as usize]);
+    std::fs::rename(cluster.get_path("incident.cbb"), cluster.get_path("early.cbb")).unwrap();
 
     let output = cluster.run(&format!("capture {selection} --format json")).await.assert_success();
     assert_eq!(list_spans(&output.stdout), ["saved 100"]);
     let recording = Recording { selection, payloads: list_payloads(&frames.into()) };
     recording.assert_saved(&cluster).await;
+    let output = cluster.run("diff early.cbb incident.cbb --trust-root root.json --format json").await;
+    assert_eq!(output.stdout.matches("payload_deferred").count() as u64, EVENT_COUNT);
     let after = run_query(&cluster, &recording.selection).await;
     for (earlier, later) in list_events(&before).into_iter().zip(list_events(&after)) {
         assert_eq!((&earlier["hash"], &later["payload_deferred"]), (&later["hash"], &Value::Null));
