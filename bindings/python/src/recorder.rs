@@ -15,7 +15,7 @@ use cbb_format::{
 use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
-use pyo3::types::{PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::types::{IntoPyDict, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 
 use crate::{SpoolFullError, create_error, create_input_error};
 
@@ -52,7 +52,12 @@ fn extract_payload<'a>(payload: &'a Bound<'_, PyAny>, storage: &'a mut Option<Py
         || payload.is_instance_of::<PyInt>()
         || payload.is_instance_of::<PyFloat>();
     Ok(storage.insert(match is_json {
-        true => payload.py().import("json")?.call_method1("dumps", (payload,))?.call_method0("encode")?.extract()?,
+        true => {
+            // A search compares bytes, so only a lone surrogate is escaped.
+            let options = [("ensure_ascii", false)].into_py_dict(payload.py())?;
+            let text = payload.py().import("json")?.call_method("dumps", (payload,), Some(&options))?;
+            text.call_method1("encode", ("utf-8", "backslashreplace"))?.extract()?
+        }
         false => payload.extract()?,
     }))
 }

@@ -34,6 +34,14 @@ def test_example_runs_outside_the_checkout(isolated_fleet: Fleet) -> None:
         cbb.verify_bundle(bundle_path, fleet.trust_root)
 
 
+def test_json_payload_keeps_its_text_unescaped(fleet: Fleet) -> None:
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        recorder.record("error", ["Störung", "\udc80"])
+    assert [event["payload"] for event in fleet.list_events()] == [
+        '["Störung", "\\udc80"]'.encode()
+    ]
+
+
 def test_table_agrees_with_the_command_line(fleet: Fleet) -> None:
     with cbb.Recorder.open(fleet.enroll_robot("cart"), source="plánovač") as recorder:
         first = recorder.record("障害物", b"\0\xff", pose=(1.5, -2, 0.25), subjects=["door-3"])
