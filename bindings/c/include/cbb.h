@@ -228,13 +228,14 @@ enum CbbStatus cbb_parse_token(const char *text, struct CbbToken *token);
  * Ends recording and frees `recorder`, whatever the result. Null is allowed.
  *
  * Returns `CBB_STATUS_TIMEOUT` if the events were not saved by the cluster (`cbb_open`) or
- * durable in the agent's spool (`cbb_connect`) within `drain_timeout_ms`. What is in a spool is
- * uploaded later.
+ * durable in the agent's spool (`cbb_connect`) within `drain_timeout_ms`. That includes a queued
+ * event that the agent has refused, or left unanswered at its end. What is in a spool is uploaded later.
  *
  * # Safety
  * `recorder` is open, and no other thread uses it.
  */
-enum CbbStatus cbb_close(struct CbbRecorder *recorder, uint32_t drain_timeout_ms);
+enum CbbStatus cbb_close(struct CbbRecorder *recorder,
+                         uint32_t drain_timeout_ms);
 
 /**
  * Returns the message of this thread's last error. It is valid until this thread's next error.

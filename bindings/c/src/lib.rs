@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ffi::{c_char, c_void};
 use std::time::Duration;
 
+use cbb_agent::Recorder;
 use cbb_agent::messages::Command;
-use cbb_agent::{AgentError, Recorder};
 use cbb_client::{Event, Omissions};
 use cbb_format::{ChannelSchema, Citation, Name, Pose, SchemaDefinition, Token};
 
@@ -309,8 +309,8 @@ pub unsafe extern "C" fn cbb_parse_token(text: *const c_char, token: Option<&mut
 /// Ends recording and frees `recorder`, whatever the result. Null is allowed.
 ///
 /// Returns `CBB_STATUS_TIMEOUT` if the events were not saved by the cluster (`cbb_open`) or
-/// durable in the agent's spool (`cbb_connect`) within `drain_timeout_ms`. What is in a spool is
-/// uploaded later.
+/// durable in the agent's spool (`cbb_connect`) within `drain_timeout_ms`. That includes a queued
+/// event that the agent has refused, or left unanswered at its end. What is in a spool is uploaded later.
 ///
 /// # Safety
 /// `recorder` is open, and no other thread uses it.
@@ -320,7 +320,8 @@ pub unsafe extern "C" fn cbb_close(recorder: *mut CbbRecorder, drain_timeout_ms:
         let timeout = Duration::from_millis(drain_timeout_ms.into());
         // SAFETY: `recorder` came from `Box::into_raw` in `create_handle`.
         if !recorder.is_null() && !unsafe { Box::from_raw(recorder) }.0.close(timeout)? {
-            return Err(AgentError::Timeout(timeout).into());
+            let message = format!("some events were lost, or were not handed on within drain_timeout={timeout:?}");
+            return Err(Failure::new(CbbStatus::Timeout, message));
         }
         Ok(CbbStatus::Ok)
     })

@@ -280,7 +280,6 @@ impl Recorder {
     }
 
     /// Returns how many events were refused after their calls had returned without a token.
-    #[cfg(feature = "mcap")]
     pub(crate) fn get_late_refusal_count(&self) -> u64 {
         if let Ok(Backend::Agent(client)) = self.get_backend() { client.get_late_refusal_count() } else { 0 }
     }
@@ -311,8 +310,14 @@ impl Recorder {
     }
 
     /// Ends recording, and returns whether every event was handed on within `drain_timeout`:
-    /// saved by the cluster, or durable in the agent's spool.
+    /// saved by the cluster, or durable in the agent's spool. A queued event that the agent has refused, or left
+    /// unanswered at its end, was not.
     pub fn close(&self, drain_timeout: Duration) -> Result<bool, AgentError> {
+        Ok(self.drain_and_close(drain_timeout)? && self.get_late_refusal_count() == 0)
+    }
+
+    /// Like [`Recorder::close`], for the events that are still pending.
+    pub(crate) fn drain_and_close(&self, drain_timeout: Duration) -> Result<bool, AgentError> {
         match self.get_backend()? {
             Backend::Embedded { robot, source, runtime } => runtime.block_on(async {
                 let deadline = robot.prepare_shutdown(drain_timeout).await;

@@ -25,6 +25,7 @@ pub struct Arguments {
     robot_directory: Option<PathBuf>,
     /// Record through the running agent of this socket instead
     #[arg(long, value_name = "PATH", group = "target", conflicts_with_all = ["offline", "upload_limit", "spool_limit"])]
+    #[arg(conflicts_with_all = ["deferred_types", "deferral_seconds", "deferral_limit", "capture_types"])]
     socket: Option<PathBuf>,
     /// A multiple of the recorded rate; 0 is as fast as possible
     #[arg(long, value_name = "F", default_value = "1", value_parser = parse_speed)]

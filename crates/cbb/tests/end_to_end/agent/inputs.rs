@@ -823,3 +823,28 @@ async fn binds_its_socket_only_after_its_boot_is_durable() {
     let answer = run_query(&cluster, &select_since(start)).await;
     assert!(!list_field(&answer["incomplete"], "reason").contains(&"unclean_restart"), "{answer}");
 }
+
+#[tokio::test]
+async fn close_fails_if_a_queued_event_has_died_with_its_agent() {
+    let cluster = start_cluster_with_cart().await;
+    let mut agent = start_socket_agent(&cluster).await;
+    let [idle_recorder, recorder] = [(); 2].map(|()| connect_recorder(&cluster));
+    recorder.execute_command(Command::Flush {}, TIMEOUT).unwrap();
+    pause_agent(&agent).await;
+    recorder.record(&Event { event_type: "brake", ..Event::default() }).unwrap();
+    agent.kill().await.unwrap();
+    let agent = start_socket_agent(&cluster).await;
+    assert!(idle_recorder.close(TIMEOUT).unwrap());
+    recorder.execute_command(Command::Flush {}, TIMEOUT).unwrap();
+    assert!(!recorder.close(TIMEOUT).unwrap());
+    stop_socket_agent(agent).await;
+}
+
+#[test]
+fn replay_through_an_agent_refuses_the_options_of_an_embedded_recorder() {
+    for option in ["--offline", "--defer-type=camera", "--defer-for=1s", "--defer-limit=1", "--capture-on=collision"] {
+        let arguments = ["robot", "replay", "drive.mcap", "--socket", "agent.sock", option];
+        let output = std::process::Command::new(env!("CARGO_BIN_EXE_cbb")).args(arguments).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("cannot be used with"), "{output:?}");
+    }
+}

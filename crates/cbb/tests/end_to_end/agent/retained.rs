@@ -124,7 +124,7 @@ async fn resends_a_schema_that_was_unanswered_when_the_connection_ended() {
     agent.kill().await.unwrap();
     record_message(&recorder);
     let agent = start_socket_agent(&cluster).await;
-    assert!(recorder.close(TIMEOUT).unwrap());
+    assert!(!recorder.close(TIMEOUT).unwrap(), "two messages are lost");
     stop_socket_agent(agent).await;
     assert_eq!(list_drive_entries(&cluster, start).await, ["v2", "message"]);
 }

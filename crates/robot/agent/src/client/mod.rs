@@ -176,7 +176,6 @@ impl AgentClient {
         self.state.lock().connection.is_idle()
     }
 
-    #[cfg(feature = "mcap")]
     pub(crate) fn get_late_refusal_count(&self) -> u64 {
         self.state.lock().connection.get_late_refusal_count()
     }

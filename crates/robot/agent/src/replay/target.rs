@@ -79,7 +79,7 @@ impl ReplayTarget {
         match self.0 {
             Backend::Embedded { source, .. } => source.close(),
             Backend::Agent { recorder, stall_timeout, .. } => {
-                return Ok((recorder.close(stall_timeout)?, recorder.get_late_refusal_count()));
+                return Ok((recorder.drain_and_close(stall_timeout)?, recorder.get_late_refusal_count()));
             }
         }
         Ok((true, 0))
