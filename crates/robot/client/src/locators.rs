@@ -91,6 +91,10 @@ impl<Id: Copy + PartialEq> Locators<Id> {
         }
     }
 
+    pub fn has_other_locator(&self, field: LocationField, id: Id) -> bool {
+        self.0[field as usize].as_ref().is_some_and(|locator| locator.id != Some(id))
+    }
+
     pub fn end_source(&mut self, id: Id, failure_time: Option<u64>) {
         for locator in self.0.iter_mut().flatten().filter(|locator| locator.id == Some(id)) {
             (locator.id, locator.has_failed) = (None, failure_time.is_some());

@@ -129,6 +129,12 @@ impl Source {
         !matches!(self.state, State::Dormant | State::Ended { .. })
     }
 
+    /// Whether a source with `registration` can take the place of this one. A producer receives no messages of a relay.
+    fn is_replaced_by(&self, registration: &Registration) -> bool {
+        self.get_name() == registration.description.name
+            && (registration.role != SourceRole::Producer || self.registration.role == SourceRole::Producer)
+    }
+
     /// Whether the next run must know the source. A crash makes the span of any other source incomplete.
     fn is_stored(&self) -> bool {
         let Registration { role, session, .. } = &self.registration;
@@ -199,6 +205,8 @@ pub(crate) struct StoredTable {
     /// Only a shutdown is certain to store the last ones.
     #[serde(default = "Locators::create_unknown")]
     pub locators: Locators<SourceId>,
+    #[serde(default)]
+    is_path_interrupted: bool,
 }
 
 impl StoredTable {
@@ -250,6 +258,8 @@ pub(crate) struct SourceTable {
     signed_watermark: u64,
     is_list_changed: bool,
     locators: Locators<SourceId>,
+    /// The robot's last pose has ended with its source, and no pose has followed.
+    is_path_interrupted: bool,
     /// The run's only source ends with the run, so its location lasts into the next run.
     has_single_source: bool,
     /// Counts the changes that the next run must know.
@@ -273,6 +283,7 @@ impl SourceTable {
             Self { required_names, closed_inputs: stored.closed_inputs, is_list_changed: true, ..Self::default() };
         (table.revision, table.signed_watermark, table.locators) =
             (is_outdated.into(), signed_watermark, stored.locators);
+        table.is_path_interrupted = stored.is_path_interrupted;
         table.locators.start_run(restart == Restart::Reboot, now);
         if restart == Restart::Reboot {
             table.closed_inputs.values_mut().for_each(|time| *time = input_start_time.max(CLOCK_START_TIME));
@@ -375,7 +386,8 @@ impl SourceTable {
         let is_relay = |source: &Source| source.registration.role != SourceRole::Producer;
         // An awaited producer can be another instance of the program, and so can still resume.
         let predecessors = self.list_ids(|source| {
-            (source.get_name() == name && source.state == State::Absent) || (is_awaited(source) && is_relay(source))
+            source.is_replaced_by(&registration)
+                && (source.state == State::Absent || (is_awaited(source) && is_relay(source)))
         });
         let relay_count = self.sources.values().filter(|source| source.is_active() && is_relay(source)).count();
         if registration.role != SourceRole::Producer && predecessors.is_empty() && relay_count >= MAX_RELAY_COUNT {
@@ -497,8 +509,8 @@ impl SourceTable {
 
     /// Whether another source of the same name takes the place of `id`.
     fn has_replacement(&self, id: SourceId) -> bool {
-        let name = self.sources[&id].get_name();
-        self.sources.iter().any(|(other_id, other)| *other_id != id && other.is_active() && other.get_name() == name)
+        let mut others = self.sources.iter().filter(|(other_id, other)| **other_id != id && other.is_active());
+        others.any(|(_, other)| self.sources[&id].is_replaced_by(&other.registration))
     }
 
     /// Ends a source that has delivered all its events. Only a required source stays expected. Unless the end
@@ -567,7 +579,11 @@ impl SourceTable {
         if self.is_required(name) {
             return Err(SourceError::Required(name.into()));
         }
-        let ids = self.list_ids(|source| source.is_active() && source.get_name() == name);
+        let mut ids = self.list_ids(|source| source.is_active() && source.get_name() == name);
+        let is_relay = |id: &SourceId| self.sources[id].registration.role != SourceRole::Producer;
+        if ids.iter().any(is_relay) {
+            ids.retain(is_relay);
+        }
         if ids.iter().any(|id| !matches!(self.sources[id].state, State::Absent | State::Awaited { .. })) {
             return Err(SourceError::Connected(name.into()));
         }
@@ -676,6 +692,16 @@ impl SourceTable {
         self.locators.take_ended_locator(field, has_event, now)
     }
 
+    pub fn has_other_zone_locator(&self, id: SourceId) -> bool {
+        self.locators.has_other_locator(LocationField::Zone, id)
+    }
+
+    /// Sets whether the last pose has ended without a successor, and returns the previous value.
+    pub fn replace_path_interruption(&mut self, is_interrupted: bool) -> bool {
+        self.revision += u64::from(self.is_path_interrupted != is_interrupted);
+        std::mem::replace(&mut self.is_path_interrupted, is_interrupted)
+    }
+
     pub fn take_losses(&mut self) -> Vec<SourceLoss> {
         std::mem::take(&mut self.losses)
     }
@@ -746,6 +772,7 @@ impl SourceTable {
             closed_inputs: self.closed_inputs.clone(),
             lost_spans: self.lost_spans.clone(),
             locators: self.locators.clone(),
+            is_path_interrupted: self.is_path_interrupted,
         }
     }
 }

@@ -161,10 +161,18 @@ async fn robot_is_unlocated_and_covered_on_every_route_after_its_locator_has_end
         }
         assert_eq!(list_reasons_at(&cluster, time, "").await, [].into());
         let selection = format!("--site plant --from {time} --to {time} --near 45,5,2");
-        cluster.run(&format!("export {selection} --output area.cbb")).await.assert_success();
-        for route in [&selection, "--bundle area.cbb --trust-root cluster/trust-root.json"] {
-            let answer = run_query(&cluster, route).await;
-            assert_eq!((&answer["unlocated"], &answer["elsewhere"]), (&json!(["cart"]), &json!([])), "{route}");
+        for has_locator_returned in [false, true] {
+            if has_locator_returned {
+                record_event(&safety, &Event { event_type: "locate", pose, ..Event::default() });
+                list_reasons_at(&cluster, Timestamp::now(), "").await;
+            }
+            let bundle = format!("area-{has_locator_returned}.cbb");
+            cluster.run(&format!("export {selection} --output {bundle}")).await.assert_success();
+            for route in [&selection, &format!("--bundle {bundle} --trust-root cluster/trust-root.json")] {
+                let answer = run_query(&cluster, route).await;
+                let context = format!("zone={zone:?} has_locator_returned={has_locator_returned} {route}");
+                assert_eq!((&answer["unlocated"], &answer["elsewhere"]), (&json!(["cart"]), &json!([])), "{context}");
+            }
         }
         drop((locator, safety));
         stop_socket_agent(agent).await;

@@ -203,3 +203,41 @@ async fn idle_robot_keeps_only_the_location_of_a_stream_that_has_announced_its_e
         assert_eq!(count_entries(&machine, "cbb.overflow"), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn redelivered_zone_does_not_replace_that_of_another_source_after_a_restart() {
+    let (mut machine, mut safety, mut locator) = start_with_locator(Some("aisle")).await;
+    machine.stop_agent().await;
+    machine.start_agent();
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    send_event(&mut safety, &Event { zone: Some("dock"), redelivered: true, ..create_event("zone") }).unwrap();
+    machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+    assert_eq!(list_zones(&machine), ["aisle", "dock", ""]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_pose_after_the_end_of_a_pose_follows_a_change_of_zone() {
+    let pose = Pose::from_metres(38.0, 6.0, 0.0).ok();
+    for (zone, is_restarted) in [(None, false), (None, true), (Some("dock"), false)] {
+        let (mut machine, mut safety, mut locator) = start_with_locator(None).await;
+        send_event(&mut safety, &Event { zone, ..create_event("enter") }).unwrap();
+        machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+        drop(locator);
+        machine.run_for(SECOND, &mut [&mut safety]).await;
+        send_event(&mut safety, &create_event("collision")).unwrap();
+        machine.run_for(SECOND, &mut [&mut safety]).await;
+        send_event(&mut safety, &create_event("locate")).unwrap();
+        machine.run_for(SECOND, &mut [&mut safety]).await;
+        if is_restarted {
+            machine.stop_agent().await;
+            machine.start_agent();
+        }
+        let mut locator = machine.connect_client("locator", SourceRole::Producer);
+        for _ in 0..3 {
+            machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+            send_event(&mut locator, &Event { pose, ..create_event("pose") }).unwrap();
+        }
+        let zone = zone.unwrap_or_default();
+        assert_eq!(list_zones(&machine), [zone, "cbb.unlocated", zone], "is_restarted={is_restarted}");
+    }
+}

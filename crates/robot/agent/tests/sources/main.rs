@@ -187,6 +187,24 @@ async fn relay_is_expected_from_its_registration_until_it_closes_or_is_removed()
 }
 
 #[tokio::test(start_paused = true)]
+async fn producer_does_not_replace_a_relay_of_its_name() {
+    for is_producer_first in [true, false] {
+        let mut machine = Machine::start();
+        let mut relay = machine.connect_client("can", SourceRole::Relay);
+        let producer = is_producer_first.then(|| machine.connect_client("can", SourceRole::Producer));
+        advance_relay(&mut machine, &mut relay, None).await;
+        drop(relay);
+        machine.run_for(SECOND / 10, &mut []).await;
+        let mut producer = producer.unwrap_or_else(|| machine.connect_client("can", SourceRole::Producer));
+        machine.run_for(5 * SECOND, &mut [&mut producer]).await;
+        assert_eq!(machine.measure_coverage(&mut [&mut producer]).await, Coverage::Lost("can".into()));
+        machine.get_robot().remove_source("can").unwrap();
+        machine.run_for(SECOND, &mut [&mut producer]).await;
+        assert_eq!(machine.measure_coverage(&mut [&mut producer]).await, Coverage::Covered);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn required_source_is_expected_before_its_start_and_after_its_end() {
     let mut machine = Machine::enroll(RobotOptions::default());
     let directory = RobotDirectory::new(&machine.platform, Path::new(DIRECTORY));

@@ -14,7 +14,7 @@ use crate::locators::LocationField;
 use crate::source_table::SourceId;
 use crate::{Event, EventTime, Omissions, Receipt, RecordError};
 
-/// The zone of a heartbeat that ends the pose of a robot without a zone.
+/// The zone of a heartbeat that ends the pose of a robot without a zone, or that has the first pose after an end.
 const UNLOCATED_ZONE: &str = "cbb.unlocated";
 
 /// Returns the type that `event` describes, if it is a valid schema entry.
@@ -97,8 +97,12 @@ impl ChainWriter {
         if !system::is_system_type(event.event_type) {
             self.end_outlived_location(Some(event));
         }
+        self.resume_path(event);
+        // The zone can be of an earlier boot, which `update` is not compared with.
+        let precedes_boot = update.precedes_boot
+            || (event.redelivered && event.get_vehicle().is_none() && self.sources.has_other_zone_locator(source_id));
         self.update_locators(event, source_id);
-        let token = self.append_located_event(event, update);
+        let token = self.append_located_event(event, Update { precedes_boot, ..update });
         if let Some((event_type, schema)) = declared_schema {
             self.schemas.set_current(source_id, event_type, schema);
         } else if let Some(confirmed_type) = event.event_type.strip_prefix(system::CONFIRMATION_PREFIX)
@@ -187,7 +191,11 @@ impl ChainWriter {
         let own_event = event.filter(|event| event.get_vehicle().is_none());
         let (zone, named_zone) = (self.get_current_zone().clone(), own_event.and_then(|event| event.zone));
         let next_zone = named_zone.unwrap_or(if has_zone_ended { "" } else { &zone });
-        if has_pose_ended && next_zone == zone && own_event.is_none_or(|event| event.pose.is_none()) {
+        let is_path_interrupted = has_pose_ended && own_event.is_none_or(|event| event.pose.is_none());
+        if is_path_interrupted {
+            self.sources.replace_path_interruption(true);
+        }
+        if is_path_interrupted && next_zone == zone {
             // A pose stays in force until the zone changes, so the robot leaves its zone for one entry.
             self.location.pending_zone = Some(if zone.is_empty() { UNLOCATED_ZONE } else { "" }.into());
             self.append_system_event(&SystemEvent::Heartbeat);
@@ -199,13 +207,25 @@ impl ChainWriter {
         }
     }
 
+    /// Repeats the first pose after an interruption in a heartbeat of [`UNLOCATED_ZONE`], before its `event`.
+    ///
+    /// A reader places the robot on the line between two poses, unless the second has another zone than the window.
+    /// It need not read the entries between the window and that pose, so the pose's own entry must have that zone.
+    fn resume_path(&mut self, event: &Event<'_>) {
+        if event.pose.is_some() && event.get_vehicle().is_none() && self.sources.replace_path_interruption(false) {
+            let (zone, event_type) = (self.get_current_zone().clone(), SystemEvent::Heartbeat.get_type());
+            self.append_event(&Event { event_type, zone: Some(UNLOCATED_ZONE), pose: event.pose, ..Event::default() });
+            self.location.pending_zone = Some(zone);
+        }
+    }
+
     /// Notes that the location in `event`, which is appended next, is from `source_id`.
     fn update_locators(&mut self, event: &Event<'_>, source_id: SourceId) {
         if event.get_vehicle().is_some() {
             return;
         }
-        if event.pose.is_some() || event.zone.is_some_and(|zone| self.get_current_zone() != zone) {
-            self.sources.set_locator(LocationField::Pose, event.pose.map(|_| source_id));
+        if event.pose.is_some() {
+            self.sources.set_locator(LocationField::Pose, Some(source_id));
         }
         if event.zone.is_some() {
             self.sources.set_locator(LocationField::Zone, Some(source_id));

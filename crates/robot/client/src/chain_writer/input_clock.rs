@@ -79,10 +79,11 @@ impl InputClock {
         }
         .map(subtract_age);
         let update = Update {
-            earliest: earliest.max(0).cast_unsigned(),
+            earliest: if event.redelivered { 0 } else { earliest.max(0).cast_unsigned() },
             latest: latest.max(0).cast_unsigned(),
             source: Some(event.source.unwrap_or_default()),
             is_late: is_late(earliest, now),
+            is_redelivered: event.redelivered,
             precedes_boot: earliest_in_boot < self.start_time.cast_signed(),
         };
         (earliest, update)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cbb_format::Name;
 
-use super::update_order::{NewestUpdate, Update, UpdateOrder};
+use super::update_order::{NewestUpdate, RecentValues, Update, UpdateOrder};
 use crate::Event;
 
 /// The number of observed vehicles whose zones are remembered.
@@ -25,16 +25,21 @@ pub(super) struct Location {
     newest_pose: NewestUpdate,
     /// Of any type and source.
     newest_retained_event: NewestUpdate,
+    recent_values: RecentValues,
 }
 
 impl Location {
-    /// Returns whether `event` is late, and can have an older pose or retained value than an earlier entry.
+    /// Returns whether `event` can have an older pose or retained value than an earlier entry.
     pub fn check_outdated_value(&mut self, event: &Event<'_>, update: Update<'_>) -> bool {
         let has_outdated_pose = event.pose.is_some() && self.newest_pose.add_update(update) != UpdateOrder::Newer;
         // Retained events of different sources do not replace each other.
         let has_outdated_value = event.retained
             && (self.newest_retained_event.add_update(update) == UpdateOrder::Older || update.precedes_boot);
-        update.is_late && (has_outdated_pose || has_outdated_value)
+        let precedes_recent_value = event.retained && self.recent_values.add_update(event.event_type, update);
+        // The poses of two prompt sources overtake each other all the time.
+        precedes_recent_value
+            || (update.is_late && has_outdated_value)
+            || ((update.is_late || update.is_redelivered) && has_outdated_pose)
     }
 
     /// Returns the robot's zone after an event that names `zone`, unless it is that one.
@@ -58,7 +63,8 @@ impl Location {
 
     /// Forgets each zone that events which were lost from `earliest` to `latest` can have replaced.
     pub fn add_loss(&mut self, earliest: u64, latest: u64) {
-        let update = Update { earliest, latest, source: None, is_late: false, precedes_boot: false };
+        let update =
+            Update { earliest, latest, source: None, is_late: false, is_redelivered: false, precedes_boot: false };
         if self.newest_zone.add_update(update) != UpdateOrder::Older {
             self.pending_zone = Some(Name::default());
         }

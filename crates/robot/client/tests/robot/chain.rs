@@ -321,6 +321,53 @@ async fn ends_the_validity_of_a_pose_or_a_retained_value_that_arrives_after_a_ne
 }
 
 #[tokio::test(start_paused = true)]
+async fn ends_the_validity_of_a_retained_value_that_is_slightly_older_than_its_predecessor() {
+    let event = Event { retained: true, source: Some("safety"), ..create_event(b"") };
+    for delay_ms in (0..1000).step_by(100) {
+        for (first_event, has_overflow) in [
+            (event, true),
+            (Event { age: SECOND * 2 / 5, ..event }, false),
+            (Event { source: Some("planner"), ..event }, false),
+            (Event { event_type: "mode", ..event }, false),
+        ] {
+            let entries = list_recorded_entries(async |robot| {
+                robot.record(&Event { event_type: "earlier", ..event }).unwrap();
+                sleep(Duration::from_millis(delay_ms)).await;
+                robot.record(&first_event).unwrap();
+                sleep(SECOND / 10).await;
+                robot.record(&Event { age: SECOND * 3 / 10, ..event }).unwrap();
+            });
+            assert_eq!(entries.await.last().unwrap(), if has_overflow { "cbb.overflow" } else { "pose" });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn redelivered_location_does_not_replace_that_of_another_source() {
+    let pose = Some(Pose::from_metres(1.0, 2.0, 0.0).unwrap());
+    let event = Event { source: Some("relay"), redelivered: true, ..create_event(b"") };
+    for (first_source, expected_zone, expected_entry) in
+        [(None, "aisle", "pose"), (Some("relay"), "aisle", "pose"), (Some("locator"), "", "cbb.overflow")]
+    {
+        list_recorded_entries(async |robot| {
+            if first_source.is_some() {
+                robot.record(&Event { zone: Some("dock"), source: first_source, ..create_event(b"") }).unwrap();
+            }
+            robot.record(&Event { zone: Some("aisle"), ..event }).unwrap();
+            assert_eq!(robot.get_status().zone, expected_zone, "first_source={first_source:?}");
+        })
+        .await;
+        let entries = list_recorded_entries(async |robot| {
+            if first_source.is_some() {
+                robot.record(&Event { pose, source: first_source, ..create_event(b"") }).unwrap();
+            }
+            robot.record(&Event { pose, ..event }).unwrap();
+        });
+        assert_eq!(entries.await.last().unwrap(), expected_entry, "first_source={first_source:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn states_the_age_of_a_loss_that_began_before_the_monotonic_clock() {
     check_age_before_the_monotonic_clock(|robot, age| robot.report_dropped_events(0, age)).await;
     check_age_before_the_monotonic_clock(|robot, age| _ = robot.record(&Event { age, ..create_event(b"") })).await;

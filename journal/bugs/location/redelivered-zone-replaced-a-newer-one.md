@@ -1,0 +1,11 @@
+# A redelivered zone replaced a newer one
+
+**Found by.** An independent test of the clients on real processes, by a model.
+
+**Symptom.** A relay recorded a `redelivered` message that named `aisle` while the robot was in `dock`. The robot was `elsewhere` and final at its collision.
+
+**Cause.** The order of updates took the arrival of a redelivered event for its time.
+
+**Fix.** Such an event has no lower bound in that order. Beside a zone of another source it leaves the robot without a zone, and beside a pose of another source an overflow follows it. The first location of a run, such as a latched message, still counts.
+
+**Test.** `redelivered_location_does_not_replace_that_of_another_source` and `redelivered_zone_does_not_replace_that_of_another_source_after_a_restart`.
