@@ -256,6 +256,7 @@ impl Planner {
         let is_complete_since_window = complete_since.is_some_and(|time| time <= scope.window.from);
         streams.values_mut().for_each(|views| views.is_complete_since_window = is_complete_since_window);
         self.compare_branches(&mut streams).await;
+        streams.values_mut().for_each(StreamViews::discard_superseded_searches);
         if are_all_current {
             let now = self.shards.cluster.platform.clock.get_wall_time();
             streams.values_mut().for_each(|views| views.omit_entries_in_flight(now));

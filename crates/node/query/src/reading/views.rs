@@ -159,6 +159,32 @@ impl StreamViews {
         }
     }
 
+    /// Discards the search of each replica that has a hole which another searching replica lacks, unless it can have
+    /// found more than that replica. Such a search takes the entries after the hole for the neighbours of the window.
+    /// On a new replica those are the newest entries, which the transparency log does not have yet.
+    pub(crate) fn discard_superseded_searches(&mut self) {
+        let supersedes = |lookup: &StreamLookup, other: &StreamLookup| {
+            let Some((search, other_search)) = lookup.search.as_ref().zip(other.search.as_ref()) else { return false };
+            let (held, other_held) = (get_held_sequences(lookup), get_held_sequences(other));
+            let mut unseen = other_held.subtract(&held);
+            if search.spans_window && !other_search.has_loss {
+                unseen.remove(SequenceRange::new(get_head(lookup) + 1, u64::MAX));
+            }
+            unseen.is_empty()
+                && held.subtract(&other_held).overlaps(SequenceRange::new(0, get_head(other)))
+                && search.unreadable.is_empty()
+        };
+        let has_hole = |view: &StreamLookup| view.ranges.last().is_some_and(|range| range.sequences.first > 0);
+        if !self.iter_lookups().any(has_hole) || self.find_first_conflict().is_some() {
+            return;
+        }
+        for index in 0..self.quorum_count {
+            if self.iter_lookups().any(|lookup| supersedes(lookup, &self.views[index].1)) {
+                self.views[index].1.search = None;
+            }
+        }
+    }
+
     /// Returns whether the searches have seen all that the other replicas of the quorum hold for the window.
     pub(crate) fn is_searched(&self) -> bool {
         let includes = |searched: &StreamLookup, search: &StreamSearch, other: &StreamLookup| {
@@ -390,6 +416,22 @@ mod tests {
         let mut lagging = create_lookup(30);
         lagging.search.as_mut().unwrap().needed = SequenceSet::from_iter([SequenceRange::new(31, 40)]);
         assert!(!combine_lookups([lagging, StreamLookup { search: None, ..create_lookup(70) }]).is_searched());
+    }
+
+    #[test]
+    fn search_of_a_new_replica_counts_only_if_it_can_have_found_more() {
+        let needs_newest_entries = |head, has_loss| {
+            let needed = SequenceSet::from_iter([SequenceRange::new(80, 90)]);
+            let search = Some(StreamSearch { needed, has_loss, ..StreamSearch::default() }.into());
+            let ranges = vec![TestChain::generate(1, 100).get_range(80, 90)];
+            let mut views =
+                combine_lookups([create_lookup(head), StreamLookup { ranges, search, ..create_lookup(90) }]);
+            views.discard_superseded_searches();
+            assert!(views.is_searched());
+            views.get_needed_sequences().contains(90)
+        };
+        assert!(!needs_newest_entries(85, false) && !needs_newest_entries(95, true));
+        assert!(needs_newest_entries(85, true) && needs_newest_entries(40, false));
     }
 
     #[test]
