@@ -227,6 +227,8 @@ mod proof_tests;
 #[cfg(test)]
 mod registration_tests;
 #[cfg(test)]
+mod route_tests;
+#[cfg(test)]
 mod stream_tests;
 #[cfg(test)]
 mod tests;

@@ -116,6 +116,25 @@ fn can_have_late_event(
             && index.find_first_block(SequenceRange::ALL, is_delayed)?.is_some()))
 }
 
+/// Adds the anchors in `sequences` that date the end of `block`, and were read from the same monotonic clock.
+fn add_anchors_of_boot(
+    index: &StreamIndex<'_>,
+    block: &Summary,
+    sequences: SequenceRange,
+    search: &mut StreamSearch,
+) -> Result<(), SearchInterrupt> {
+    let end = block.range.sequences.last;
+    for range in index.find_anchors(&[SequenceRange::new(end, end)])? {
+        let anchor = index.find_last_anchor(range.last)?;
+        if let Some(anchor) =
+            anchor.filter(|anchor| sequences.contains(anchor.sequence) && anchor.boot <= block.last.boot)
+        {
+            search.needed.insert(SequenceRange::new(anchor.sequence, anchor.sequence));
+        }
+    }
+    Ok(())
+}
+
 /// Returns what `subject` needs of the window, unless it does not concern the result.
 pub(crate) fn look_up_window(
     index: &StreamIndex<'_>,
@@ -197,7 +216,11 @@ pub(crate) fn look_up_window(
         && matches!(robot.read_request, ReadRequest::Window { accepts_seals: true })
         && last.anchors.iter().any(|anchor| anchor.proven_earliest > scope.window.add_max_delay().to)
     {
-        search.needed.remove(SequenceRange::new(last.range.sequences.last + 1, SequenceRange::ALL.last));
+        let later = SequenceRange::new(last.range.sequences.last + 1, SequenceRange::ALL.last);
+        search.needed.remove(later);
+        if let Some(stored) = run.iter().rfind(|summary| is_stored(summary)) {
+            add_anchors_of_boot(index, stored, later, &mut search)?;
+        }
     }
     add_dated(losses, &mut search)?;
     if !is_unselected && robot.needs_genesis {
