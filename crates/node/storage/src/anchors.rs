@@ -17,18 +17,52 @@ fn is_tombstone(block: &Node) -> bool {
     block.get_summary().flags.intersects(SummaryFlags::EXPIRED)
 }
 
+/// The entries of a stream that can date each other.
+#[derive(Clone, Copy)]
+struct Lineage {
+    /// `None` stands for any branch.
+    branch: Option<u32>,
+    /// A hash-linked range of `branch`. Its predecessors can be stored under any branch.
+    sequences: SequenceRange,
+}
+
+impl Lineage {
+    const ALL: Self = Self { branch: None, sequences: SequenceRange::ALL };
+
+    /// Returns whether the entry of `node` at `sequence` can belong to this lineage.
+    fn contains(&self, node: &Node, sequence: u64) -> bool {
+        sequence < self.sequences.first || node.matches_branch(self.branch)
+    }
+}
+
 impl StreamIndex<'_> {
     /// Returns the other entries on which the time bounds of the ascending `ranges` depend: two anchor entries on
     /// each side of each range, and the ends of the boots between those. The second anchor bounds the first one's entry.
     pub fn find_anchors(&self, ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
-        let (mut entries, mut next_anchor) = (Vec::new(), None);
+        let (mut entries, snapshot) = (self.find_lineage_anchors(ranges, Lineage::ALL)?, self.0.snapshot);
+        // The nearest anchors by sequence can all be of another branch.
+        for &(branch, sequences) in snapshot.linked_ranges.iter().filter(|_| snapshot.branches.len() > 1) {
+            let ranges = Vec::from_iter(ranges.iter().filter_map(|range| range.intersect(&sequences)));
+            entries.extend(self.find_lineage_anchors(&ranges, Lineage { branch: Some(branch), sequences })?);
+        }
+        Ok(entries)
+    }
+
+    fn find_lineage_anchors(
+        &self,
+        ranges: &[SequenceRange],
+        lineage: Lineage,
+    ) -> Result<Vec<SequenceRange>, SearchInterrupt> {
+        let (mut entries, mut next_anchor, end) = (Vec::new(), None, lineage.sequences.last);
         for range in ranges {
             if next_anchor.is_some_and(|sequence| range.last < sequence) {
                 continue;
             }
-            let find_before = |last| self.find_last_anchor(last);
-            let find_after = |first, time| {
-                self.find_anchor(SequenceRange::new(first, SequenceRange::ALL.last), Order::Ascending, time)
+            let find_before =
+                |last| self.find_anchor(SequenceRange::new(0, last), lineage, Order::Descending, Timestamp::MIN);
+            let find_after = |first, time| match first <= end {
+                true => self.find_anchor(SequenceRange::new(first, end), lineage, Order::Ascending, time),
+                false => Ok(None),
             };
             let adjacent = [find_before(range.first)?, find_after(range.last, Timestamp::MIN)?];
             let inner = adjacent.map(|anchor| anchor.map(|anchor| anchor.sequence));
@@ -43,7 +77,7 @@ impl StreamIndex<'_> {
             let [first, second, last] =
                 [first, second, new.flatten().or(second)].map(|anchor| anchor.map(|anchor| anchor.sequence));
             let before = SequenceRange::new(first.unwrap_or(0), range.first);
-            let after = SequenceRange::new(range.last, last.unwrap_or(SequenceRange::ALL.last));
+            let after = SequenceRange::new(range.last, last.unwrap_or(end));
             let boot_ends =
                 [self.find_boot_ends(before, Order::Descending)?, self.find_boot_ends(after, Order::Ascending)?]
                     .concat();
@@ -53,7 +87,8 @@ impl StreamIndex<'_> {
             entries.extend(anchors.map(|sequence| SequenceRange::new(sequence.saturating_sub(margin), sequence)));
             // A last boot without an anchor is dated by the receipt of its end.
             if inner[1].is_none() && (inner[0].is_none() || !boot_ends.is_empty()) {
-                let head = self.0.find(after, Order::Descending, |_| true)?.filter(|node| !is_tombstone(node));
+                let head = self.0.find(after, Order::Descending, |node| node.matches_branch(lineage.branch))?;
+                let head = head.filter(|node| !is_tombstone(node));
                 entries
                     .extend(head.map(|node| SequenceRange::new(node.get_sequences().last, node.get_sequences().last)));
             }
@@ -68,7 +103,8 @@ impl StreamIndex<'_> {
             // In a forked chain, only the entries between an anchor and the range show that both are of one branch.
             // Nor does an evaluation join salvaged or revoked entries across a hole.
             let needs_links = self.0.snapshot.is_forked || self.0.snapshot.stream.class != StreamClass::Sealed;
-            let links = [before, SequenceRange::new(range.last, last.or(inner[1]).unwrap_or(range.last))];
+            let link_end = last.or(lineage.branch.map(|_| end)).or(inner[1]).unwrap_or(range.last);
+            let links = [before, SequenceRange::new(range.last, link_end)];
             entries.extend(links.into_iter().filter(|link| needs_links && link.get_count() <= MAX_LINKING_ENTRIES));
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
         }
@@ -77,7 +113,7 @@ impl StreamIndex<'_> {
 
     /// Returns the last anchor up to `sequence` that retention has not deleted.
     pub fn find_last_anchor(&self, sequence: u64) -> Result<Option<AnchorSummary>, SearchInterrupt> {
-        self.find_anchor(SequenceRange::new(0, sequence), Order::Descending, Timestamp::MIN)
+        self.find_anchor(SequenceRange::new(0, sequence), Lineage::ALL, Order::Descending, Timestamp::MIN)
     }
 
     /// Returns the blocks that date `block`, without it, in ascending order.
@@ -116,17 +152,20 @@ impl StreamIndex<'_> {
         Ok(ends)
     }
 
-    /// Returns the first anchor of `sequences`, in `order`, whose beacon is later than `time`.
+    /// Returns the first anchor of `lineage` in `sequences`, in `order`, whose beacon is later than `time`.
     fn find_anchor(
         &self,
         sequences: SequenceRange,
+        lineage: Lineage,
         order: Order,
         time: Timestamp,
     ) -> Result<Option<AnchorSummary>, SearchInterrupt> {
         let mut found = None;
-        let has_anchor = |node: &Node| node.get_times().latest_beacon > time;
+        let has_anchor =
+            |node: &Node| node.get_times().latest_beacon > time && lineage.contains(node, node.get_sequences().first);
         self.0.visit(sequences, order, has_anchor, |node| {
-            let anchors = node.get_summary().anchors.iter().copied().filter(|_| !is_tombstone(&node));
+            let anchors = node.get_summary().anchors.iter().copied();
+            let anchors = anchors.filter(|anchor| !is_tombstone(&node) && lineage.contains(&node, anchor.sequence));
             let mut anchors =
                 anchors.filter(|anchor| sequences.contains(anchor.sequence) && anchor.proven_earliest > time);
             found = if order == Order::Ascending { anchors.next() } else { anchors.next_back() };

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::question::Route;
+use crate::site::ZONES;
 
 /// Lets each robot record about 15 events a second for `duration`, without faults and questions.
 async fn record_events(simulation: &mut Simulation, duration: Duration) {
@@ -14,11 +15,17 @@ async fn record_events(simulation: &mut Simulation, duration: Duration) {
     }
 }
 
-/// Compares the routes in a window of one second at each of `offsets_s` from the start of the run.
+/// Compares the routes in a window of one second at each of `offsets_s` from the start of the run: for the whole site,
+/// for one robot, and for one zone.
 async fn compare_windows(simulation: &Simulation, offsets_s: std::ops::Range<i64>, stage: Stage) {
     for from in offsets_s.map(|offset_s| START_TIME + offset_s * NANOSECONDS_PER_SECOND) {
         let question = Question::new(Route::QueryFromNode, from..=from + NANOSECONDS_PER_SECOND);
-        simulation.investigator.check_agreement(question, stage, &mut None).await.unwrap();
+        let mut questions = [(); 3].map(|()| question.clone());
+        questions[1].request.selection.robots = vec![format_robot_name(0)];
+        questions[2].request.selection.zones = vec![ZONES[0].to_owned()];
+        for question in questions {
+            simulation.investigator.check_agreement(question, stage, &mut None).await.unwrap();
+        }
     }
 }
 
@@ -27,6 +34,24 @@ fn list_failures(schedule: impl AsyncFnOnce(&mut Simulation) + Copy + Send + Syn
     let setup = Setup { has_archive: true, has_other_site: true, ..Setup::default() };
     let outcomes = crate::map_in_parallel(0..4, |seed| run_schedule(seed, Variant::default(), setup, schedule));
     outcomes.iter().filter_map(Outcome::describe_failure).collect()
+}
+
+/// The idle branch has an anchor in every third entry, and the busy one in about every thirtieth.
+#[test]
+fn routes_agree_on_a_busy_branch_beside_an_idle_one() {
+    let schedule = async |simulation: &mut Simulation| {
+        record_events(simulation, Duration::from_secs(3)).await;
+        let images =
+            Vec::from_iter(simulation.world.robots.iter().map(|robot| robot.machine.disk.copy_after_power_loss(0)));
+        record_events(simulation, Duration::from_secs(5)).await;
+        for (robot, image) in simulation.world.robots.iter_mut().zip(images) {
+            robot.restore_image(image).unwrap();
+            robot.boot();
+        }
+        tokio::time::sleep(Duration::from_secs(40)).await;
+        compare_windows(simulation, 3..8, Stage::Recovered).await;
+    };
+    assert_eq!(list_failures(schedule), [""; 0]);
 }
 
 /// Retention keeps the first leaf of a running boot, which has its list of sources, and deletes the next anchors.
