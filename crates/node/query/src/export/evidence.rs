@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cbb_api::parts::PartList;
-use cbb_evidence::{Answer, DecodeOptions, EventId, Evidence, Selection, StreamedEntries, VerifyError, decode_robot};
+use cbb_evidence::{
+    Answer, DecodeOptions, EventId, Evidence, RangeStatus, Selection, StreamedEntries, VerifyError, decode_robot,
+};
 use cbb_merkle::{LogProofs, VerifiedLog};
 use cbb_platform::WorkClass;
 use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
@@ -22,7 +24,7 @@ use crate::export::alignment::{omit_entries, prove_evidence};
 use crate::export::early_proofs::EarlyProofs;
 use crate::export::proof_source::ProofSource;
 use crate::export::seal_proofs::SealProofs;
-use crate::export::stranded_branches::report_stranded_branches;
+use crate::export::stranded_branches::{list_unlogged_ranges, report_stranded_branches, request_missing_leaves};
 use crate::{PartIssuer, QueryError, QueryResult, ScopedEngine};
 
 /// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
@@ -54,6 +56,8 @@ pub struct BundleSources {
     /// Whether the cause can be a new fork, which the log or the registry has yet to reach. The log tracks its
     /// progress by sequence number, so it cannot say that itself.
     pub(crate) is_log_behind: bool,
+    /// The ranges that the log lacks although it is not known to be behind by their sequence numbers.
+    pub(crate) unlogged_ranges: Vec<RangeStatus>,
 }
 
 impl BundleSources {
@@ -158,6 +162,7 @@ impl ScopedEngine {
                     &evidence.proofs,
                 ))
                 .await;
+                Box::pin(request_missing_leaves(&self.0.cluster, transparency, &evidence.unlogged_ranges)).await;
             }
             if evidence.is_log_behind && evidence.is_retryable && Instant::now() < deadline {
                 drop(result);
@@ -357,6 +362,13 @@ async fn finish_export(
         // A roster that the witnesses could not read is replaced by a later one, which only a counted retry takes.
         let is_log_behind = is_log_behind && !matches!(error, Some(VerifyError::NotFirst { is_roster: true, .. }));
         let are_rosters_checked = error.is_none();
+        let sources = match is_log_behind {
+            true => {
+                let unlogged_ranges = list_unlogged_ranges(&answer, &sources.proofs, policy, exported_at);
+                BundleSources { unlogged_ranges, ..sources }
+            }
+            false => sources,
+        };
         let (is_degraded, warning) = (error.is_some() && is_log_unavailable, error.map(|error| error.to_string()));
         (answer, BundleSources { are_rosters_checked, warning, is_degraded, is_retryable, is_log_behind, ..sources })
     };

@@ -1,4 +1,4 @@
-//! Reports a fork of which only the transparency log or a witness has the first branch.
+//! Reports a fork of which only the transparency log or a witness has the first branch, and has its other branch logged.
 //!
 //! No replica can detect that fork, because the branch's entries were lost with their disks. Without a finding, a
 //! verifier takes the other branch for a rewritten history, and rejects the bundle for all of its robots.
@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use cbb_control_state::Command;
-use cbb_evidence::Answer;
+use cbb_evidence::{Answer, RangeStatus};
 use cbb_format::{ChainId, Finding, FindingKind, SequenceRange, SequenceSet, StreamClass, StreamKey};
-use cbb_merkle::LogProofs;
+use cbb_merkle::{LogPolicy, LogProofs};
 use cbb_transparency::Transparency;
 
 use crate::rpc::cluster::Cluster;
@@ -60,4 +60,30 @@ pub(super) async fn report_stranded_branches(
         // The trees can list these sequences as logged, with the leaves of the lost branch.
         log.request_leaves([(StreamKey { robot, chain, class: StreamClass::Sealed }, unexplained)].into()).await;
     }
+}
+
+/// Returns the ranges of `answer` that no leaf of `proofs` proves, with or without a cosignature.
+pub(super) fn list_unlogged_ranges(
+    answer: &Answer,
+    proofs: &LogProofs,
+    policy: LogPolicy,
+    exported_at: i64,
+) -> Vec<RangeStatus> {
+    let status =
+        answer.check_log(proofs, &LogPolicy { witnesses: Vec::new(), witness_threshold: 0, ..policy }, exported_at);
+    status.into_iter().flat_map(|status| status.ranges).filter(|range| !range.is_logged).collect()
+}
+
+/// Requests new leaves over `ranges`. A tree counts the branches that it has logged at each sequence, so a branch that
+/// takes the sequences of a lost or deleted one counts as logged.
+pub(super) async fn request_missing_leaves(cluster: &Cluster, log: &Transparency, ranges: &[RangeStatus]) {
+    let (state, mut streams) = (cluster.control.get_state(), BTreeMap::<_, SequenceSet>::new());
+    for &RangeStatus { chain, first_sequence, last_sequence, .. } in ranges {
+        let Some(robot) = state.robots.get_by_chain(&chain) else { continue };
+        for class in [StreamClass::Sealed, StreamClass::Unsealed, StreamClass::AfterRevocation] {
+            let sequences = streams.entry(StreamKey { robot: robot.id, chain, class }).or_default();
+            sequences.insert(SequenceRange::new(first_sequence, last_sequence));
+        }
+    }
+    log.request_leaves(streams).await;
 }

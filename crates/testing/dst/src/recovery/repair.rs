@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cbb_api::Client;
+use cbb_api::robots::{RETIRE_ROBOT_PATH, RetireRobot, RobotInfo};
+use cbb_api::status::{CLUSTER_STATUS_PATH, ClusterStatus};
+use cbb_api::{Client, Request};
 use cbb_evidence::Reason;
 use cbb_format::FindingKind;
 use cbb_platform::{Clock, MemoryFileSystem};
@@ -16,12 +18,13 @@ use crate::checks::describe_event;
 use crate::cluster::{format_node_name, open_private_backend, parse_node_config};
 use crate::health::{check_health, check_nodes};
 use crate::investigator::Defect;
+use crate::listing::get_genesis_name;
 use crate::machine::Machine;
 use crate::network::IMPORT_HOST;
 use crate::question::{Question, Route};
 use crate::simulation::{RECOVERY_TIMEOUT, Simulation};
 use crate::site::{OTHER_SITE, SITE};
-use crate::truth::START_TIME;
+use crate::truth::{START_TIME, format_robot_name};
 
 /// A healthy cluster has asked its witness within this time.
 const WITNESS_DELAY: Duration = Duration::from_secs(8);
@@ -46,6 +49,7 @@ impl Driver<'_> {
         if self.has_lost_contacts {
             self.run_load_until(Self::renew_contacts).await;
         }
+        self.run_load_until(Self::end_hold_waits).await;
     }
 
     /// Learns whether a removal that reported no success has taken effect.
@@ -89,6 +93,33 @@ impl Driver<'_> {
         }
         let gaps = self.list_open_gaps().await.ok_or("no node lists the gaps")?;
         gaps.first().map_or(Ok(()), |gap| Err(format!("every disk is imported, and {gap:?} is open")))
+    }
+
+    /// Fails while imported expiries are deferred. Retires each robot that the status names as the cause, if its key is
+    /// revoked or its spool is wiped. No upload ends a hold's wait for such a robot (`docs/storage.md`).
+    async fn end_hold_waits(&mut self) -> Result<(), String> {
+        if check_nodes(&self.simulation.world)?[0].control.get_state().imports.deferred_expiries.is_empty() {
+            return Ok(());
+        }
+        let status: ClusterStatus = self.send_request(Request::get(CLUSTER_STATUS_PATH)).await.ok_or("no status")?;
+        let state = check_nodes(&self.simulation.world)?[0].control.get_state();
+        let waits =
+            Vec::from_iter(status.problems.iter().filter(|problem| problem.contains("retire each of those robots")));
+        for index in 0..self.simulation.world.robots.len() {
+            let is_revoked = self.lock_truth().administration.is_revoked(index);
+            if !is_revoked && !self.lock_truth().administration.replaced_robots.contains(&index) {
+                continue;
+            }
+            for robot in state.robots.iter().filter(|robot| get_genesis_name(&robot.name) == format_robot_name(index)) {
+                if waits.iter().any(|problem| problem.contains(&robot.name)) {
+                    let (time, request) = (self.get_time(), RetireRobot { name: robot.name.clone() });
+                    self.lock_truth().first_change_times.entry(index).or_insert(time);
+                    self.send_request::<RobotInfo>(Request::post(RETIRE_ROBOT_PATH, &request)).await;
+                    self.count("retirements for a hold");
+                }
+            }
+        }
+        Err(format!("the expiries of an imported history are still deferred: {:?}", status.problems))
     }
 
     /// Gives each robot that reaches no node the members' addresses and keys, as the operator does in `robot.toml`.

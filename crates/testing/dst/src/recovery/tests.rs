@@ -106,6 +106,21 @@ fn forked_robot_has_no_recorder_loss_after_its_longer_branch_is_imported() {
     assert!(outcome.counts["fork spans"] > 0);
 }
 
+/// The restored log lists the sequences of the deleted branch as logged, and the import does not bring that branch.
+#[test]
+fn branch_at_the_sequences_of_a_deleted_one_is_witnessed() {
+    let outcome = run_with_imports(async |driver| {
+        driver.retention_rule = Some(RetentionRule { event_type: None, max_age_seconds: 1 });
+        let image = driver.simulation.world.robots[0].machine.disk.copy_after_power_loss(0);
+        lose_entries(driver, Duration::from_secs(14)).await;
+        driver.simulation.world.robots[0].restore_image(image).unwrap();
+        driver.simulation.world.robots[0].boot();
+        driver.run_load(Duration::from_secs(10)).await;
+    });
+    assert_eq!(outcome.violations, [""; 0]);
+    assert_eq!(outcome.counts["restores"], 1);
+}
+
 #[test]
 fn robot_whose_key_has_an_earlier_name_in_the_current_history_uploads_only_after_the_import() {
     let setup = Setup { has_other_site: true, late_robot_count: 2, ..Setup::default() };
@@ -171,6 +186,25 @@ fn hold_names_the_robots_whose_expired_payloads_are_not_imported_yet() {
         );
     });
     assert_eq!(outcome.violations, [""; 0]);
+}
+
+/// The revoked robot stays `not_sealed` in the window of the hold, so only its retirement ends the hold's wait.
+#[test]
+fn imported_expiries_are_taken_over_once_a_revoked_robot_of_a_hold_is_retired() {
+    let outcome = run_with_imports(async |driver| {
+        driver.retention_rule = Some(RetentionRule { event_type: Some(EVENT_TYPES[0]), max_age_seconds: 1 });
+        driver.revoke_robot(1).await.unwrap();
+        lose_entries(driver, Duration::from_secs(6)).await;
+        let window = driver.get_time() - NANOSECONDS_PER_SECOND..=driver.get_time();
+        let create_hold = async |driver: &mut Driver<'_>| {
+            driver.accept_gaps().await;
+            let name = format!("case-{}", driver.get_time());
+            driver.hold_window(window.clone(), name).await.ok_or("no hold was created".to_owned())
+        };
+        driver.run_load_until(create_hold).await;
+    });
+    assert_eq!(outcome.violations, [""; 0]);
+    assert!(outcome.counts["retirements for a hold"] > 0);
 }
 
 /// The replicas hold the tombstones, and no query reads them until the replicas have recovered.
