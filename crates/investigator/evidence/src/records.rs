@@ -57,6 +57,9 @@ pub struct DefectRecord {
 }
 
 impl DefectRecord {
+    /// The kinds for which [`Self::from_finding`] returns a defect.
+    pub const FINDING_KINDS: [FindingKind; 3] = [FindingKind::Fork, FindingKind::Gap, FindingKind::RecorderLoss];
+
     /// Returns the defect that `finding` reports, if it is of a kind that affects coverage.
     pub fn from_finding(finding: &Finding) -> Option<Self> {
         let reason = match finding.kind {

@@ -94,8 +94,8 @@ impl RobotRecord {
             service_changes: state.get_service_changes(robot.id).to_vec(),
             defects: state
                 .findings
-                .iter_robot_revisions(robot.id)
-                .filter_map(|record| DefectRecord::from_finding(&record.finding))
+                .iter_robot_revisions(robot.id, &DefectRecord::FINDING_KINDS)
+                .filter_map(DefectRecord::from_finding)
                 .collect(),
         }
     }

@@ -48,6 +48,7 @@ pub struct FindingRecord {
 /// The table of findings. It only grows: a revision is a further record with the same id, so that the
 /// transparency log and the webhook receive it too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Findings {
     records: Vector<Arc<FindingRecord>>,
     #[serde(deserialize_with = "crate::index::deserialize_map")]
@@ -55,6 +56,27 @@ pub struct Findings {
     by_robot: MultiIndex<RobotId, usize>,
     #[serde(deserialize_with = "crate::index::deserialize_map")]
     counts: OrdMap<(Option<RobotId>, FindingKind), u64>,
+    /// Like `by_robot`, for one kind. No quota limits the findings that have a robot as `other_robot`.
+    #[serde(skip)]
+    by_robot_and_kind: MultiIndex<(RobotId, FindingKind), usize>,
+}
+
+impl Serialize for Findings {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Findings {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut findings = Self::deserialize(deserializer)?;
+        for (index, FindingRecord { finding, .. }) in findings.records.iter().map(Arc::as_ref).enumerate() {
+            for robot in finding.robot.into_iter().chain(finding.other_robot) {
+                findings.by_robot_and_kind.insert((robot, finding.kind), index);
+            }
+        }
+        Ok(findings)
+    }
 }
 
 impl Findings {
@@ -85,19 +107,39 @@ impl Findings {
 
     /// Iterates, oldest first, over the findings that have `robot` as `robot` or `other_robot`.
     pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
-        self.iter_robot_revisions(robot).filter(|record| self.is_current(record))
+        self.by_robot.iter(robot).filter_map(|index| self.get_by_index(index)).filter(|record| self.is_current(record))
+    }
+
+    /// Like [`Self::iter_robot`] for one `kind`, in a time that does not depend on the other kinds.
+    pub fn iter_robot_kind(&self, robot: RobotId, kind: FindingKind) -> impl Iterator<Item = &Finding> {
+        let records = self.by_robot_and_kind.iter((robot, kind)).filter_map(|index| self.get_by_index(index));
+        records.filter(|record| self.is_current(record)).map(|record| &record.finding)
+    }
+
+    /// Whether a fork of any chain of `robot` is recorded.
+    pub fn is_robot_forked(&self, robot: RobotId) -> bool {
+        self.by_robot_and_kind.iter((robot, FindingKind::Fork)).next().is_some()
+    }
+
+    /// Whether a fork of `chain`, which is of `robot`, is recorded.
+    pub fn is_chain_forked(&self, robot: RobotId, chain: ChainId) -> bool {
+        let mut forks =
+            self.by_robot_and_kind.iter((robot, FindingKind::Fork)).filter_map(|index| self.get_by_index(index));
+        forks.any(|record| record.finding.chain == Some(chain))
     }
 
     /// Returns the sequences of `chain` that `robot` or the recorder is reported to have lost.
     pub fn list_lost_sequences(&self, robot: RobotId, chain: ChainId) -> SequenceSet {
-        let findings = self.iter_robot(robot).map(|record| &record.finding);
-        let losses = findings.filter(|finding| matches!(finding.kind, FindingKind::Gap | FindingKind::RecorderLoss));
+        let kinds = [FindingKind::Gap, FindingKind::RecorderLoss];
+        let losses = kinds.into_iter().flat_map(|kind| self.iter_robot_kind(robot, kind));
         losses.filter(|finding| finding.chain == Some(chain)).filter_map(|finding| finding.sequences).collect()
     }
 
-    /// Like [`Self::iter_robot`], including the records that a revision has replaced.
-    pub fn iter_robot_revisions(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
-        self.by_robot.iter(robot).filter_map(|index| self.get_by_index(index))
+    /// Iterates, oldest first, over the findings of `robot` that have one of `kinds`, including those that a revision has replaced.
+    pub fn iter_robot_revisions(&self, robot: RobotId, kinds: &[FindingKind]) -> impl Iterator<Item = &Finding> {
+        let mut indexes = Vec::from_iter(kinds.iter().flat_map(|kind| self.by_robot_and_kind.iter((robot, *kind))));
+        indexes.sort_unstable();
+        indexes.into_iter().filter_map(|index| Some(&self.get_by_index(index)?.finding))
     }
 
     /// Returns the finding of `kind` that was reported last.
@@ -165,6 +207,7 @@ impl Findings {
         self.by_id.insert(id, index);
         for robot in finding.robot.into_iter().chain(finding.other_robot) {
             self.by_robot.insert(robot, index);
+            self.by_robot_and_kind.insert((robot, finding.kind), index);
         }
         self.records.push_back(Arc::new(FindingRecord { id, finding, version, annotations }));
         Ok(())

@@ -181,11 +181,11 @@ impl Reporter {
             ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)
         };
         // A finding of release 0.1.0 has another id.
-        let is_recorded = (self.node.control.get_state().findings.iter_robot(stream.robot)).any(|record| {
-            let known = &record.finding;
-            (known.kind, known.chain, known.discriminator) == (FindingKind::Fork, Some(stream.chain), 0)
-                && known.sequences.is_some_and(|known| known.first <= sequence)
-        });
+        let is_recorded = (self.node.control.get_state().findings.iter_robot_kind(stream.robot, FindingKind::Fork))
+            .any(|known| {
+                (known.chain, known.discriminator) == (Some(stream.chain), 0)
+                    && known.sequences.is_some_and(|known| known.first <= sequence)
+            });
         if is_recorded || self.report_finding(finding).await {
             self.forks.write().insert(stream.chain);
         }

@@ -147,8 +147,7 @@ impl StitcherState {
 
 /// Returns whether a `lost_tail` finding names the entry of `cited_robot` that `token` cites.
 fn is_reported_as_lost(state: &ControlState, cited_robot: RobotId, token: &Token) -> bool {
-    let findings = state.findings.iter_robot(cited_robot).map(|record| &record.finding);
-    let mut findings = findings.filter(|finding| finding.kind == FindingKind::LostTail);
+    let mut findings = state.findings.iter_robot_kind(cited_robot, FindingKind::LostTail);
     findings.any(|finding| Citation::from_bytes(&finding.evidence).is_ok_and(|citation| citation.token == *token))
 }
 

@@ -126,6 +126,11 @@ fn finding_is_recorded_once_and_listed_for_both_robots() {
         let records: Vec<_> =
             state.findings.iter_robot(robot).map(|record| (&record.finding, &record.annotations)).collect();
         assert_eq!(records, [(&finding(1), &vec![annotation.clone()])]);
+        let decoded: Findings = postcard::from_bytes(&postcard::to_stdvec(&state.findings).unwrap()).unwrap();
+        for findings in [&state.findings, &decoded] {
+            assert_eq!(Vec::from_iter(findings.iter_robot_kind(robot, FindingKind::Mismatch)), [&finding(1)]);
+            assert!(!findings.is_robot_forked(robot));
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_evidence::{CitedEntry, ContextTargets, list_context_targets, list_rare_citations, reduce_to_excerpts};
-use cbb_format::{ChainId, FindingKind, RobotId, SequenceRange};
+use cbb_format::{ChainId, RobotId, SequenceRange};
 use cbb_platform::WorkClass;
 
 use crate::QueryError;
@@ -176,10 +176,8 @@ fn is_skipped(loader: &Loader<'_>, token: &CitedEntry) -> bool {
 }
 
 fn is_forked(session: &QuerySession, token: &CitedEntry) -> bool {
-    session.shards.find_cited_chain(token).is_some_and(|(chain, robot)| {
-        let mut findings = session.state.findings.iter_robot(robot.id).map(|record| &record.finding);
-        findings.any(|finding| (finding.kind, finding.chain) == (FindingKind::Fork, Some(chain)))
-    })
+    let cited = session.shards.find_cited_chain(token);
+    cited.is_some_and(|(chain, robot)| session.state.findings.is_chain_forked(robot.id, chain))
 }
 
 /// Splits `tokens` into runs of one chain, and skips those of unregistered chains.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site, SiteInterval};
 use cbb_evidence::{Answer, Selection};
-use cbb_format::{FindingKind, NameHash, TimeInterval};
+use cbb_format::{NameHash, TimeInterval};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -225,8 +225,7 @@ impl QuerySession {
                 return ReadRequest::OutOfService;
             }
             let is_retired = robot.retired_at.is_some_and(|time| time <= selection.to);
-            let is_forked =
-                self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
+            let is_forked = self.state.findings.is_robot_forked(robot.id);
             let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
             let has_moved = robot
                 .site_history

@@ -25,9 +25,7 @@ pub(crate) struct LostRange {
 }
 
 pub(crate) fn iter_lost_ranges(state: &ControlState, robot: RobotId) -> impl Iterator<Item = LostRange> {
-    let iter_findings = move |kind| {
-        state.findings.iter_robot(robot).map(|record| &record.finding).filter(move |finding| finding.kind == kind)
-    };
+    let iter_findings = move |kind| state.findings.iter_robot_kind(robot, kind);
     iter_findings(FindingKind::RecorderLoss).filter_map(move |finding| {
         Some(LostRange {
             chain: finding.chain?,

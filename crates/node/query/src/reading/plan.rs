@@ -366,7 +366,7 @@ pub(crate) fn skip_records(state: &ControlState, plans: &mut [RobotPlan]) {
     for plan in plans.iter_mut().filter(|plan| !plan.skipped.is_empty()) {
         // Only a record's seal shows whether a revoked key made it.
         let has_revoked_key = plan.robot.keys.iter().any(|key| key.revocation.is_some());
-        let is_forked = state.findings.iter_robot(plan.robot.id).any(|record| record.finding.kind == FindingKind::Fork);
+        let is_forked = state.findings.is_robot_forked(plan.robot.id);
         if is_read_in_full || has_revoked_key || is_forked || !plan.is_available {
             plan.skipped.clear();
             continue;

@@ -38,10 +38,8 @@ impl Recovery {
             let lost = iter_lost_ranges(state, robot).filter(|range| range.chain == chain).map(|range| range.sequences);
             let expiry = state.expiry_set.get_chain(&chain);
             recovery.add_chain(chain, &lost.collect(), &held, &missing_predecessors, expiry);
-            let iter_findings = |kind| {
-                let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
-                findings.filter(move |finding| finding.kind == kind && finding.chain == Some(chain))
-            };
+            let iter_findings =
+                |kind| state.findings.iter_robot_kind(robot, kind).filter(move |finding| finding.chain == Some(chain));
             let forks = iter_findings(FindingKind::Fork);
             if let Some(fork_sequence) = forks.filter_map(|finding| Some(finding.sequences?.first)).min() {
                 recovery.add_fork(chain, fork_sequence, expiry);

@@ -154,14 +154,7 @@ impl HoleReporter {
         for stream in iter_acknowledged_streams(&state, robot, chain) {
             missing = missing.subtract(&self.node.list_held_sequences(&stream));
         }
-        let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
-        findings
-            .filter(|finding| {
-                matches!(finding.kind, FindingKind::Gap | FindingKind::RecorderLoss) && finding.chain == Some(chain)
-            })
-            .filter_map(|finding| finding.sequences)
-            .for_each(|range| missing.remove(range));
-        missing
+        missing.subtract(&state.findings.list_lost_sequences(robot, chain))
     }
 
     /// Returns false if too few replicas answered to decide.

@@ -237,10 +237,7 @@ impl Registrar {
             _ => None,
         };
         let is_recorded = |kind| {
-            state
-                .findings
-                .iter_robot(stream.robot)
-                .any(|record| record.finding.kind == kind && record.finding.chain == Some(stream.chain))
+            state.findings.iter_robot_kind(stream.robot, kind).any(|finding| finding.chain == Some(stream.chain))
         };
         if let Some((kind, sequence, discriminator, detail)) = finding.filter(|(kind, ..)| !is_recorded(*kind)) {
             let finding = Finding {
