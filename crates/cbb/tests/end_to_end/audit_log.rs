@@ -92,6 +92,35 @@ async fn records_who_queried_and_exported_also_without_a_raft_majority() {
 }
 
 #[tokio::test]
+async fn node_with_a_full_disk_continues_one_chain_and_stores_it_afterwards() {
+    let cluster = TestCluster::start_with(3, FAULT_SETTING).await;
+    let client = cluster.nodes.client().with_single_endpoint(0);
+    let selection = serde_json::json!({"site": "plant", "from": "2027-01-01T00:00:00Z", "to": "2027-01-01T00:00:30Z"});
+    let request = cbb_api::Request::post("/v1/query", &serde_json::json!({"selection": selection}));
+    let run_query = async || wait_until("a query succeeds", async || client.fetch_bytes(&request).await.ok()).await;
+    run_query().await;
+    set_faults(&cluster, 0, cbb_fleet_simulator::NodeFaults { available_bytes: Some(0), ..Default::default() });
+    for _ in 0..5 {
+        run_query().await;
+    }
+    set_faults(&cluster, 0, Default::default());
+    run_query().await;
+    let entries = wait_until("every query is committed", async || {
+        let output = cluster.run("audit --action query --format json").await;
+        let entries = serde_json::from_str::<Value>(&output.stdout).ok()?["entries"].take();
+        (output.status == 0 && entries.as_array()?.iter().all(|entry| entry["committed"] == true)).then_some(entries)
+    })
+    .await;
+    let chains = list_field(&entries, "chain");
+    assert!(chains.len() >= 7 && chains.iter().all(|chain| *chain == chains[0]), "{chains:?}");
+    let paths =
+        [0, 1, 2].map(|index| cluster.nodes.get_node_data_directory(index).join(format!("audit/{}.log", chains[0])));
+    let text = std::fs::read_to_string(&paths[0]).unwrap();
+    assert!(text.lines().count() >= chains.len(), "{text}");
+    wait_until_copies_equal(&paths, &text).await;
+}
+
+#[tokio::test]
 async fn edit_of_one_copy_is_reported_and_repaired() {
     let cluster = TestCluster::start().await;
     let (paths, text) = record_chain(&cluster).await;

@@ -135,7 +135,7 @@ pub(super) struct Copies {
     /// Whether `uncommitted_heads` includes the files that earlier processes left.
     pub(super) are_heads_loaded: watch::Sender<bool>,
     /// Keeps a repair from replacing a file while it is appended to.
-    replacement_lock: tokio::sync::RwLock<()>,
+    replacement_lock: Arc<tokio::sync::RwLock<()>>,
     append_slots: Arc<Semaphore>,
     pub(super) copy_states: Mutex<BTreeMap<Hash, CopyState>>,
     /// How many committed chains this node has yet to fetch, once it has checked them after its start.
@@ -208,15 +208,25 @@ impl Copies {
 
     /// Replaces the start of the local copy by `prefix`. Later entries stay, because they may have no other copy.
     pub(super) async fn replace_local_prefix(&self, chain: Hash, prefix: Bytes) -> io::Result<()> {
-        let _guard = self.replacement_lock.write().await;
+        let guard = self.replacement_lock.clone().write_owned().await;
         let local_bytes = self.read_local_copy(chain).await;
         let bytes = [&prefix, local_bytes.get(prefix.len()..).unwrap_or_default()].concat();
         let (directory, path) = (self.directory.clone(), self.get_path(chain));
         self.run_on_disk(move |file_system| {
+            // The job can outlast a caller that times out.
+            let _guard = guard;
             file_system.create_directories(&directory)?;
             file_system.replace_file(&path, &bytes)
         })
         .await
+    }
+
+    /// Like [`Self::append_locally`] at offset 0, for a file whose contents are unknown after a failed write.
+    pub(super) async fn rewrite_locally(&self, AppendToChain { head, bytes, .. }: AppendToChain) -> io::Result<u64> {
+        let length = bytes.len() as u64;
+        self.replace_local_prefix(head.chain, bytes).await?;
+        self.record_durable_head(head);
+        Ok(length)
     }
 
     /// Returns 0 for a missing or unreadable copy, which repair then fetches.

@@ -69,7 +69,7 @@ struct OpenChain {
     contents: parking_lot::Mutex<ChainContents>,
     /// The length of each node's copy. The inner lock is held while a write to that node is outstanding.
     copy_lengths: parking_lot::Mutex<BTreeMap<NodeId, Arc<Mutex<u64>>>>,
-    /// After a failed write, the contents of the local file are unknown.
+    /// After a failed write, the contents of the local file are unknown, so the next write replaces the file.
     has_local_error: AtomicBool,
 }
 
@@ -104,9 +104,11 @@ impl OpenChain {
         if *length >= expected_length {
             return Ok(());
         }
-        let request = self.build_request(*length);
         let is_local = node == copies.control.get_node_id();
+        let needs_rewrite = is_local && self.has_local_error.load(Ordering::Relaxed);
+        let request = self.build_request(if needs_rewrite { 0 } else { *length });
         let result = match is_local {
+            true if needs_rewrite => copies.rewrite_locally(request).await.map_err(|error| error.to_string()),
             true => copies.append_locally(request).await.map_err(|error| error.to_string()),
             false => copies.mesh.call(node, &request, CALL_TIMEOUT).await.map_err(|error| error.to_string())?,
         };
@@ -118,7 +120,9 @@ impl OpenChain {
         });
         if let (Err(error), true) = (&result, is_local) {
             tracing::error!(%error, "cannot write the audit log on this node");
-            self.has_local_error.store(true, Ordering::Relaxed);
+        }
+        if is_local {
+            self.has_local_error.store(result.is_err(), Ordering::Relaxed);
         }
         result
     }
@@ -172,7 +176,7 @@ pub(super) async fn write_actions(
     let mut chain = OpenChain::new(&copies);
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
-        if chain.has_local_error.load(Ordering::Relaxed) || chain.contents.lock().bytes.len() > MAX_CHAIN_BYTES {
+        if chain.contents.lock().bytes.len() > MAX_CHAIN_BYTES {
             chain = OpenChain::new(&copies);
         }
         let (now, mut replies) = (attester.start_batch(), Vec::new());
