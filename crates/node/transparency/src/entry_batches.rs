@@ -13,13 +13,12 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::LogError;
+use crate::batch_sizing::BatchSizing;
 use crate::log_reader::LogReader;
 use crate::log_service::LogService;
 use crate::prover::open_roster;
 use crate::shard_tree::{ShardTree, StreamLeaves};
 
-/// A batch takes no further entry once it has about this many bytes.
-const MAX_BATCH_BYTES: u64 = 2 << 20;
 const LEAF_BYTES: u64 = 110;
 /// Also bounds the rounds that one batch reads.
 const MAX_BATCH_ENTRIES: usize = 2048;
@@ -31,6 +30,7 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Builds consecutive batches.
 #[derive(Default)]
 pub(crate) struct BatchBuilder {
+    pub sizing: BatchSizing,
     /// Since when each shard's records have been unavailable, and the time of its last failure.
     failures: BTreeMap<Option<ShardId>, (Instant, Instant)>,
     /// The digest and the bytes of each site's last roster.
@@ -84,7 +84,7 @@ impl BatchBuilder {
         let (size, mut reader) = (state.transparency.frontier.get_size(), LogReader::new(log_service, state.clone()));
         let (mut batch, mut index, mut byte_count, mut skip_count) = (EntryBatch::default(), first_index, 0, 1);
         let mut rosters = BTreeMap::new();
-        while index < size && byte_count < MAX_BATCH_BYTES && batch.entries.len() < MAX_BATCH_ENTRIES {
+        while index < size && byte_count < self.sizing.max_bytes && batch.entries.len() < MAX_BATCH_ENTRIES {
             let round = match reader.read_round(index).await {
                 Err(_) if !batch.entries.is_empty() => break,
                 result => self.skip_unreadable(result)?,

@@ -31,6 +31,6 @@ pub trait HttpClient: Send + Sync {
     /// Posts `body`, with a timeout and a limit on the response's size. The error names the cause.
     async fn post_bytes(&self, url: &str, content_type: &str, body: Vec<u8>) -> Result<HttpResponse, String>;
 
-    /// Posts `body` over TLS. For an `http` URL, the server on that port must present `server_key`.
+    /// Posts `body` over TLS, and leaves the timeout to the caller. For an `http` URL, the server on that port must present `server_key`.
     async fn post_confidential(&self, url: &str, server_key: PublicKey, body: Vec<u8>) -> Result<HttpResponse, String>;
 }

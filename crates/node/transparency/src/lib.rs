@@ -12,6 +12,7 @@
 //! record, and no node keeps state that another could not reload.
 
 mod attestation;
+mod batch_sizing;
 mod cosignatures;
 mod entry_batches;
 mod error;

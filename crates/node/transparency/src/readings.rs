@@ -15,14 +15,15 @@ use cbb_platform::{TaskGroup, WorkClass};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::batch_sizing::BatchSizing;
 use crate::cosignatures::Reading;
 use crate::entry_batches::BatchBuilder;
+use crate::http_client::HttpResponse;
 use crate::log_service::LogService;
 use crate::outages::ERROR_GRACE_PERIOD;
 
 /// How long a record of cosignatures waits for the statements of a witness that has kept up so far.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A task pauses while this many of its statements are in no record.
 const MAX_PENDING_STATEMENTS: usize = 16_384;
@@ -167,16 +168,16 @@ async fn read_next_entries(
 ) -> Result<(u64, ReadResponse), String> {
     let log = &target.state.transparency;
     let Some(first_index) = first_index else {
-        let response = send_request(log_service, target, None).await?;
+        let response = send_request(log_service, target, None, &mut builder.sizing).await?;
         return Ok((choose_first_index(&response, log.settings.get_origin()).min(log.frontier.get_size()), response));
     };
     let batch =
         builder.build_batch(log_service, &target.state, first_index).await.map_err(|error| error.to_string())?;
     if batch.entries.is_empty() {
-        return Ok((log.frontier.get_size(), send_request(log_service, target, None).await?));
+        return Ok((log.frontier.get_size(), send_request(log_service, target, None, &mut builder.sizing).await?));
     }
     let size = batch.start.get_size() + batch.entries.len() as u64;
-    Ok((size, send_request(log_service, target, Some(batch)).await?))
+    Ok((size, send_request(log_service, target, Some(batch), &mut builder.sizing).await?))
 }
 
 /// Returns where to start with a witness of which no record says how far it has read.
@@ -191,6 +192,7 @@ async fn send_request(
     log_service: &LogService,
     target: &Target,
     batch: Option<EntryBatch>,
+    sizing: &mut BatchSizing,
 ) -> Result<ReadResponse, String> {
     let (request, settings) =
         (ReadRequest { note: target.note.to_string(), batch }, &target.state.transparency.settings);
@@ -199,9 +201,13 @@ async fn send_request(
     let (signers, scope, key) = (Vec::from_iter(signers), scope.to_owned(), target.witness.key.clone());
     let body = log_service.platform.run_blocking(WorkClass::Reserved, move || request.encode(&signers)).await;
     let url = format!("{}/{READ_ENTRIES_PATH}", target.witness.url.trim_end_matches('/'));
+    let (body_bytes, start) = (body.len() as u64, Instant::now());
+    let duration = sizing.get_timeout(body_bytes);
+    let response = timeout(duration, log_service.http.post_confidential(&url, PublicKey(*key.public_key()), body));
     let response =
-        timeout(REQUEST_TIMEOUT, log_service.http.post_confidential(&url, PublicKey(*key.public_key()), body));
-    let body = response.await.map_err(|_| format!("no response within {REQUEST_TIMEOUT:?}"))??.into_body()?;
+        response.await.unwrap_or_else(|_| Err(format!("no response to {body_bytes} bytes within {duration:?}")));
+    let body = response.and_then(HttpResponse::into_body).inspect_err(|_| sizing.record_failure())?;
+    sizing.record_success(body_bytes, start.elapsed());
     let decode_response = move || {
         let response: ReadResponse =
             postcard::from_bytes(&body).map_err(|error| format!("invalid response: {error}"))?;

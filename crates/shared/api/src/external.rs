@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 pub use reqwest::Url;
+use reqwest::header::{DATE, HeaderMap, RETRY_AFTER};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -83,6 +84,26 @@ pub struct ProviderMetadata {
     pub claims_parameter_supported: bool,
 }
 
+/// The response of an outside server.
+pub struct ExternalResponse {
+    /// The status code.
+    pub status: reqwest::StatusCode,
+    /// The delay that a failure's header `Retry-After` requests.
+    pub retry_delay: Option<Duration>,
+    /// The whole body.
+    pub body: Vec<u8>,
+}
+
+/// Returns the delay of `Retry-After`. A date counts from the header `Date`, so that both are of the server's clock.
+fn parse_retry_delay(headers: &HeaderMap) -> Option<Duration> {
+    let get_text = |name| headers.get(name)?.to_str().ok();
+    let parse_date = |name| jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(get_text(name)?).ok();
+    match get_text(RETRY_AFTER)?.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => parse_date(RETRY_AFTER)?.duration_since(parse_date(DATE)?).try_into().ok(),
+    }
+}
+
 /// A client that trusts the operating system's certificate store, or `SSL_CERT_FILE`, and follows no redirect.
 #[derive(Clone)]
 pub struct ExternalClient {
@@ -116,11 +137,11 @@ impl ExternalClient {
         self.select_client(url).post(url.clone())
     }
 
-    /// Sends `request`, whose URL is `url`, and returns the status and the body of any response.
+    /// Sends `request`, whose URL is `url`, and returns the response whatever its status.
     pub async fn fetch_response(
         url: &Url,
         request: reqwest::RequestBuilder,
-    ) -> Result<(reqwest::StatusCode, Vec<u8>), ExternalError> {
+    ) -> Result<ExternalResponse, ExternalError> {
         Self::fetch_limited_response(url, request, MAX_RESPONSE_BYTES).await
     }
 
@@ -129,7 +150,7 @@ impl ExternalClient {
         url: &Url,
         request: reqwest::RequestBuilder,
         max_bytes: usize,
-    ) -> Result<(reqwest::StatusCode, Vec<u8>), ExternalError> {
+    ) -> Result<ExternalResponse, ExternalError> {
         let convert = |error: reqwest::Error| ExternalError::new(url, describe_root_cause(&error.without_url()));
         let mut response = request.send().await.map_err(convert)?;
         let mut body = Vec::new();
@@ -139,12 +160,13 @@ impl ExternalClient {
                 return Err(ExternalError::new(url, format!("the response exceeds {max_bytes} bytes")));
             }
         }
-        Ok((response.status(), body))
+        let retry_delay = parse_retry_delay(response.headers()).filter(|_| !response.status().is_success());
+        Ok(ExternalResponse { status: response.status(), retry_delay, body })
     }
 
     /// Like [`Self::fetch_response`], and fails unless the status is a success.
     pub async fn fetch_bytes(url: &Url, request: reqwest::RequestBuilder) -> Result<Vec<u8>, ExternalError> {
-        let (status, body) = Self::fetch_response(url, request).await?;
+        let ExternalResponse { status, body, .. } = Self::fetch_response(url, request).await?;
         if !status.is_success() {
             let quoted: String = String::from_utf8_lossy(&body).chars().take(QUOTED_CHARACTER_COUNT).collect();
             return Err(ExternalError::new(url, format!("status {status}: {quoted:?}")));
@@ -177,5 +199,19 @@ impl ExternalClient {
             ));
         }
         Ok(metadata)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_a_retry_delay_in_seconds_or_as_a_date() {
+        for (text, expected_s) in [("7", Some(7)), ("Sun, 10 Jan 2027 12:01:00 GMT", Some(60)), ("soon", None)] {
+            let headers = [(RETRY_AFTER, text), (DATE, "Sun, 10 Jan 2027 12:00:00 GMT")];
+            let headers = HeaderMap::from_iter(headers.map(|(name, value)| (name, value.parse().unwrap())));
+            assert_eq!(parse_retry_delay(&headers), expected_s.map(Duration::from_secs));
+        }
     }
 }

@@ -12,6 +12,8 @@ use crate::{
 pub const READ_ENTRIES_PATH: &str = "read-entries";
 /// The largest request, and the largest response.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// The slowest link over which a request arrives whatever its size.
+pub const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 4 << 10;
 
 /// Why a `read-entries` request is refused.
 #[derive(Debug, thiserror::Error)]
