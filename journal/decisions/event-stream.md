@@ -28,6 +28,20 @@ The log is inexact in these ways:
 | Uses indexes again after a restore or a rollback | Compares the origin and the era, reports the period, and returns to the last round before the cursor's time |
 | Repeats a round's time while the leader's clock is unconfirmed | Searches twice, to reach the first round of that time |
 
+## Memory
+
+64 readers that read nothing took a node with `memory_mib = 1024` to 4,236 MiB, because each held one segment of 7 MB from each of six shards.
+
+| Option | Result |
+|---|---|
+| A running slot of the queries for each batch | Not built. A batch can wait seconds for a silent replica, and would delay other readers and queries |
+| One limit on the bytes that all readers hold | Not built. A few stalled readers would stop the others for minutes |
+| Only spill files | Not built alone. 128 readers of 128 such shards would write 150 GB |
+| A budget for each batch, spill files for what readers hold, and a fair pool for what they decode | Built. The peak is 457 MiB. The three parts were not measured apart |
+
+A task reads the batches, as for a query's body. The connection polls its body only while it has room, so it could otherwise suspend a
+batch that holds a part of the pool.
+
 ## Wrong guesses
 
 - **A leaf is small enough to be the unit of a batch.** A leaf is 2.5 s of one chain, and an agent recorded 12,000 events of 1 kB within

@@ -23,6 +23,7 @@ mod node_faults;
 mod one_use_tokens;
 mod operations;
 mod output_files;
+mod proxies;
 mod recordings;
 mod registry;
 mod replay_inputs;

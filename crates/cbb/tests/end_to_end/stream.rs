@@ -1,5 +1,6 @@
 //! The event stream: `cbb tail` and its Server-Sent Events.
 
+mod limits;
 mod omissions;
 
 use cbb_api::Method;

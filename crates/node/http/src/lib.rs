@@ -8,6 +8,7 @@ mod capture;
 mod cases;
 mod client_link;
 mod compression;
+mod content_length;
 mod enrollment;
 mod erasure;
 mod error;
@@ -40,6 +41,7 @@ mod salvage;
 mod scope;
 pub mod search;
 mod server;
+mod server_sent_events;
 mod sites;
 mod state;
 mod status;
@@ -141,6 +143,7 @@ pub fn build_router(node: Arc<Node>) -> Router {
             HttpError::internal("the handler panicked; see the node's log").into_response()
         }))
         .layer(middleware::from_fn_with_state(state.clone(), request_metrics::observe_request))
+        .layer(middleware::from_fn(content_length::state_content_length))
         .layer(middleware::from_fn_with_state(state.node.platform.clone(), progress::send_heartbeats))
         .layer(set_header(header::CACHE_CONTROL, "no-store"))
         .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))

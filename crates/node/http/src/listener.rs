@@ -22,6 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
+use crate::server_sent_events::convert_transient_refusal;
 use crate::{HttpError, TcpPath};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -140,6 +141,7 @@ async fn serve_requests(
     router: Router,
     watcher: Watcher,
 ) -> std::io::Result<()> {
+    let router = router.layer(axum::middleware::from_fn(convert_transient_refusal));
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)

@@ -49,7 +49,11 @@ pub(crate) async fn send_heartbeats(State(platform): State<Platform>, mut reques
     };
     let body = stream::iter([first_step.unwrap_or(Progress::Heartbeat)]).chain(steps).flat_map(|step| match step {
         Progress::Heartbeat => stream::iter([Ok(Bytes::from_static(HEARTBEAT))]).left_stream(),
-        Progress::Done(response) => {
+        Progress::Done(mut response) => {
+            // In HTTP/1.0, nothing else tells the client that the blocks are complete.
+            if let Some(length) = response.body().size_hint().exact() {
+                response.headers_mut().insert(axum::http::header::CONTENT_LENGTH, length.into());
+            }
             let head = encode_head(response.status(), response.headers());
             stream::iter([Ok(head)]).chain(encode_body(response.into_body())).right_stream()
         }

@@ -1,12 +1,11 @@
 //! The event stream, as Server-Sent Events.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::Extension;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
 use cbb_api::stream::{CURSOR_MESSAGE, FAILURE_MESSAGE, GAP_MESSAGE, StreamPosition, StreamRequest};
@@ -14,13 +13,13 @@ use cbb_api::window::parse_instant;
 use cbb_query::{ScopedEngine, StreamBatch, StreamCursor, StreamFilter};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::authentication::repeat_authentication;
+use crate::server_sent_events::{HEADERS, encode_message, encode_unnamed_message, join_parts};
 use crate::{AppState, HttpError, Principal, Query};
 
 /// An idle stream sends its cursor and checks its credential at this interval.
@@ -89,21 +88,17 @@ async fn stream_events(
     };
     session.audit_new_sites().await?;
     let first_message = session.encode_position(0, unknown_types);
-    // The body is polled only while the client reads, so a slow client holds one batch and causes no work.
-    let batches = stream::unfold(Some((session, slot)), |open_stream| async move {
-        let (mut session, slot) = open_stream?;
+    // The next batch is read only once the client has taken this one, so a slow client holds one batch and causes no work.
+    let batches = stream::unfold(Some(session), |session| async move {
+        let mut session = session?;
         Some(match session.read_messages().await {
-            Ok(messages) => (messages, Some((session, slot))),
-            Err(error) => (vec![encode_message(FAILURE_MESSAGE, &error.0)], None),
+            Ok(chunks) => (stream::iter(chunks).left_stream(), Some(session)),
+            Err(error) => (stream::iter([encode_message(FAILURE_MESSAGE, &error.0, None)]).right_stream(), None),
         })
     });
     let batches = batches.take_until(shutdown.unwrap_or_default().0.cancelled_owned());
-    let messages = stream::iter([first_message]).chain(batches.flat_map(stream::iter));
-    Ok(Sse::new(messages.map(Ok::<_, Infallible>)).into_response())
-}
-
-fn encode_message(name: &str, data: &impl Serialize) -> Event {
-    Event::default().event(name).json_data(data).expect("a message has only string map keys")
+    let chunks = stream::iter([first_message]).chain(batches.flatten());
+    Ok((HEADERS, Body::from_stream(slot.into_body(chunks))).into_response())
 }
 
 /// One open stream.
@@ -137,14 +132,14 @@ impl StreamSession {
         Ok(())
     }
 
-    fn encode_position(&self, delayed_count: usize, unknown_types: Vec<String>) -> Event {
+    fn encode_position(&self, delayed_count: usize, unknown_types: Vec<String>) -> Bytes {
         let (cursor, time_zone) = (self.cursor.to_string(), self.time_zone.clone());
         let position = StreamPosition { cursor, has_more: self.has_more, delayed_count, time_zone, unknown_types };
-        encode_message(CURSOR_MESSAGE, &position).id(&position.cursor)
+        encode_message(CURSOR_MESSAGE, &position, Some(&position.cursor))
     }
 
-    /// Returns the messages of the next batch.
-    async fn read_messages(&mut self) -> Result<Vec<Event>, HttpError> {
+    /// Returns the messages of the next batch, in chunks.
+    async fn read_messages(&mut self) -> Result<impl Iterator<Item = Bytes> + use<>, HttpError> {
         if !self.has_more {
             self.queries.wait_for_stream(&self.cursor, IDLE_INTERVAL).await;
         }
@@ -157,8 +152,9 @@ impl StreamSession {
             self.authenticated_at = Instant::now();
         }
         (self.cursor, self.has_more) = (cursor, has_more);
-        let gaps = gaps.iter().map(|gap| encode_message(GAP_MESSAGE, gap));
-        let events = events.into_iter().map(|event| Event::default().data(String::from_utf8_lossy(&event.json)));
-        Ok(gaps.chain(events).chain([self.encode_position(delayed_count, Vec::new())]).collect())
+        let gaps = gaps.into_iter().map(|gap| encode_message(GAP_MESSAGE, &gap, None));
+        let lines = Vec::from_iter(events.iter().map(|event| event.json.clone()));
+        let events = lines.into_iter().flat_map(encode_unnamed_message);
+        Ok(join_parts(gaps.chain(events).chain([self.encode_position(delayed_count, Vec::new())])))
     }
 }

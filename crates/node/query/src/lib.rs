@@ -41,7 +41,7 @@ mod testing;
 pub use cbb_convert::PayloadFormat;
 pub use engine::{QueryEngine, ScopedEngine};
 pub use error::{QueryError, SizeExcess};
-pub use event_stream::{StreamBatch, StreamCursor, StreamEvent, StreamFilter};
+pub use event_stream::{StreamBatch, StreamCursor, StreamEvent, StreamFilter, StreamSlot};
 pub use explain::ancestors::{AncestorOptions, Horizon};
 pub use explain::question::{EventReference, Question, Subject};
 pub use export::evidence::{BundleSources, Prefetch};

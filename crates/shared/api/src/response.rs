@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use reqwest::StatusCode;
-use reqwest::header::HeaderMap;
+use reqwest::header::{CONTENT_LENGTH, HeaderMap};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -34,6 +34,9 @@ struct Receiver {
     /// `None` if the response has no heartbeats.
     decoder: Option<BlockDecoder>,
     undecoded: Bytes,
+    /// The bytes that the blocks still owe, if their head states a length. Behind a proxy that speaks HTTP/1.0 to the
+    /// node, a truncated body has no other sign.
+    remaining_bytes: usize,
 }
 
 impl Receiver {
@@ -70,7 +73,10 @@ impl Receiver {
                 Element::Data { bytes, ends_block } => {
                     block.extend_from_slice(&bytes);
                     if ends_block {
-                        return decode_head(&block);
+                        let (status, headers) = decode_head(&block)?;
+                        let length = headers.get(CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+                        self.remaining_bytes = length.unwrap_or(0);
+                        return Ok((status, headers));
                     }
                 }
             }
@@ -82,7 +88,13 @@ impl Receiver {
         loop {
             match self.receive_element().await? {
                 Some(Element::Heartbeat) => {}
-                Some(Element::Data { bytes, .. }) => return Ok(Some(bytes)),
+                Some(Element::Data { bytes, .. }) => {
+                    self.remaining_bytes = self.remaining_bytes.saturating_sub(bytes.len());
+                    return Ok(Some(bytes));
+                }
+                None if self.remaining_bytes > 0 => {
+                    return Err(format!("the response lacks its last {} bytes", self.remaining_bytes));
+                }
                 None => return Ok(None),
             }
         }
@@ -115,7 +127,8 @@ impl Response {
         timer: &StallTimer,
     ) -> Result<(StatusCode, Self), String> {
         let decoder = response.headers().contains_key(PROGRESS_HEADER).then(BlockDecoder::default);
-        let mut receiver = Receiver { response, endpoint: endpoint.clone(), decoder, undecoded: Bytes::new() };
+        let mut receiver =
+            Receiver { response, endpoint: endpoint.clone(), decoder, undecoded: Bytes::new(), remaining_bytes: 0 };
         let (status, headers) = receiver.receive_head(timer).await?;
         let body = stream::try_unfold(receiver, |mut receiver| async move {
             let chunk = receiver.receive_chunk().await?;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::ChainId;
+use cbb_platform::FairPool;
 use cbb_replica::Replica;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -36,6 +37,8 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
 const NEGLIGIBLE_SPACE_DIVISOR: u64 = 16;
 /// The open streams of one node, above which only a user with less than an equal share gets another.
 pub(crate) const MAX_OPEN_STREAMS: usize = 128;
+/// The segments that streams decode at once have one part in this many of `memory_bytes`. Each takes about four times its size.
+const STREAM_LOAD_DIVISOR: u64 = 4;
 /// The most scans whose rows one node sends at once.
 pub(crate) const MAX_OPEN_SCANS: usize = 4;
 
@@ -49,6 +52,8 @@ pub(crate) struct Engine {
     pub(crate) site_slots: SiteSlots,
     /// One for each open event stream.
     pub(crate) stream_slots: SlotPool,
+    /// The bytes of the segments that event streams are loading.
+    pub(crate) stream_load_pool: FairPool,
     /// One for each scan whose rows are being sent.
     pub(crate) scan_slots: SlotPool,
     pub(crate) memory_shortage: watch::Sender<()>,
@@ -119,6 +124,7 @@ impl QueryEngine {
             stats: Arc::default(),
             open_slots: SlotPool::new(options.max_open_queries),
             stream_slots: SlotPool::new(MAX_OPEN_STREAMS),
+            stream_load_pool: FairPool::new((options.memory_bytes / STREAM_LOAD_DIVISOR).max(1) as usize),
             scan_slots: SlotPool::new(MAX_OPEN_SCANS),
             memory_shortage: watch::Sender::new(()),
             overdue_chains: Mutex::default(),

@@ -4,11 +4,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cbb_control_state::{Robot, Site};
 use cbb_evidence::{Answer, Event, EventId, EventWriter, EvidenceError, Selection};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{ChainId, SequenceRange, SequenceSet};
-use cbb_platform::WorkClass;
+use cbb_platform::{FairPool, WorkClass};
+use cbb_spill::SpillVec;
 
 use super::StreamEvent;
 use super::leaf_scan::LeafMatch;
@@ -22,6 +24,8 @@ pub(super) struct LeafMatches {
     pub(super) robot: Arc<Robot>,
     pub(super) chain: ChainId,
     pub(super) matches: Vec<LeafMatch>,
+    /// The decoded size of the segments of `matches`.
+    pub(super) segment_bytes: u64,
 }
 
 /// The selected events of one leaf.
@@ -34,9 +38,11 @@ pub(super) struct Delivery {
 
 impl QuerySession {
     /// Returns the delivery of each of `leaves` whose matches are all readable and saved, by the leaf's key.
+    /// It first waits until `load_pool` has room for their segments.
     pub(super) async fn load_deliveries(
         &self,
         selection: &Arc<StreamSelection>,
+        load_pool: &FairPool,
         leaves: impl IntoIterator<Item = (usize, LeafMatches)>,
     ) -> BTreeMap<usize, Delivery> {
         let (mut deliveries, mut groups, mut chains) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
@@ -50,6 +56,8 @@ impl QuerySession {
             }
         }
         for (site, leaves) in groups.into_values() {
+            let byte_count: u64 = leaves.iter().map(|(_, leaf)| leaf.segment_bytes).sum();
+            let _permit = load_pool.acquire((WorkClass::Query, self.shards.user), byte_count as usize).await;
             match self.load_group(site, selection.clone(), leaves).await {
                 Ok(group) => deliveries.extend(group),
                 Err(error) => tracing::debug!(%error, "cannot load the matches of an event stream"),
@@ -117,6 +125,8 @@ fn encode_events<'a>(
         (Delivery::default(), EventWriter::new(answer), answer.payload_reader());
     let filter = &selection.events;
     writer.marks_context = false;
+    // A reader can keep the lines for minutes, so they continue in a file beyond the memory of queries.
+    let (mut lines, mut line_ranges, mut json) = (SpillVec::new(), Vec::new(), Vec::new());
     for (event, found) in events {
         // Another branch of a fork can have the sequence and the `hlc` of a match.
         let is_match = filter.matches_header(
@@ -141,12 +151,14 @@ fn encode_events<'a>(
                 }
             }
         }
-        let mut json = Vec::new();
+        json.clear();
         writer.write(&event, &mut json)?;
         // `fields` and `site` take the position of the closing brace.
         json.pop();
         json.extend(fields.map(|fields| format!(",\"fields\":{fields}").into_bytes()).unwrap_or_default());
         json.extend_from_slice(format!(",\"site\":{}}}", serde_json::Value::from(site)).as_bytes());
+        line_ranges.push(lines.len()..lines.len() + json.len());
+        lines.extend_from_slice(&json);
         delivery.events.push(StreamEvent {
             site: site.to_owned(),
             robot: event.robot().to_owned(),
@@ -158,9 +170,11 @@ fn encode_events<'a>(
             interval: event.interval(),
             entry_interval: event.entry_interval(),
             wall_time: event.wall_time(),
-            json: json.into(),
+            json: Bytes::new(),
             hlc: event.hlc(),
         });
     }
+    let lines = Bytes::from(lines);
+    delivery.events.iter_mut().zip(line_ranges).for_each(|(event, range)| event.json = lines.slice(range));
     Ok(delivery)
 }

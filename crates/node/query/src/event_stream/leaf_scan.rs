@@ -8,8 +8,8 @@ use cbb_convert::PayloadFormat;
 use cbb_expiry::ExpirySet;
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    DecodedSegment, FindingKind, Hash, Header, NodeId, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord,
-    StreamKey, Summary, SummaryFlags,
+    DecodedSegment, Hash, Header, NodeId, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey,
+    Summary, SummaryFlags,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::collect_replies;
@@ -88,7 +88,10 @@ pub(crate) struct LeafScan {
     schema_rank: u64,
     /// Whether `is_complete` rests on the sequences of the archive, which can be of another branch.
     is_branch_assumed: bool,
-    byte_count: u64,
+    /// About the size of the matches, and a part of what was decoded to find them.
+    pub(super) byte_count: u64,
+    /// The decoded size of the segments that have a match.
+    pub(super) segment_bytes: u64,
 }
 
 impl LeafScan {
@@ -141,6 +144,7 @@ impl ScanLeaves {
                 false => decoded.decode_headers(&segment)?,
             }
             scan.byte_count += summary.payload_bytes / DECODED_BYTES_DIVISOR;
+            let match_count = scan.matches.len();
             for entry in decoded.iter_entries().filter(|entry| sequences.contains(entry.header.sequence)) {
                 // An expired payload can have matched, which the coordinator reports as a gap.
                 let payload = entry.payload.get_bytes().filter(|_| self.filter.needs_payload());
@@ -171,6 +175,9 @@ impl ScanLeaves {
                     scan.matches.push(LeafMatch { sequence, hlc, payload_checksum, fields });
                     scan.byte_count += EVENT_BYTES + summary.payload_bytes / summary.range.sequences.get_count();
                 }
+            }
+            if scan.matches.len() > match_count {
+                scan.segment_bytes += summary.payload_bytes + record.segment.len() as u64;
             }
         }
         Ok(scan)
@@ -224,11 +231,9 @@ impl Service {
             )
         };
         let (held, state) = (list_held(), self.control.get_state());
-        let mut findings = state.findings.iter_robot(stream.robot).map(|record| &record.finding);
         // The replicas share an archived extent, whose hashes would take a read from the archive.
         let is_branch_assumed = store.get_archived_sequences(&stream).covers(sequences)
-            && !findings.any(|finding| finding.kind == FindingKind::Fork && finding.chain == Some(stream.chain));
-        drop(findings);
+            && !state.findings.is_chain_forked(stream.robot, stream.chain);
         let is_complete = held.covers(sequences)
             && match last_entry {
                 Some((sequence, hash)) if !is_branch_assumed => store.contains(&stream, sequence, &hash).await?,
@@ -297,6 +302,8 @@ fn merge_scans(scans: &[ReplicaScan<'_>], has_quorum: bool) -> LeafScan {
             scan.undecodable.into_iter().for_each(|range| enclose_range(&mut merged.undecodable, range));
             merged.awaiting_schema = merged.awaiting_schema.or(scan.awaiting_schema);
             merged.held_count = merged.held_count.max(scan.held_count);
+            merged.byte_count = merged.byte_count.max(scan.byte_count);
+            merged.segment_bytes = merged.segment_bytes.max(scan.segment_bytes);
         }
     }
     merged.matches.retain(|found| merged.next_sequence.is_none_or(|next| found.sequence < next));

@@ -6,6 +6,7 @@
 //! [`ScopedEngine::read_stream`] is the whole interface. For each shard, `shard_reader` lists the leaves after the
 //! cursor, `leaf_scan` finds their matches on one replica, and `delivery` evaluates those as a query does.
 
+mod batch_budget;
 mod cursor;
 mod delivery;
 mod leaf_scan;
@@ -25,22 +26,22 @@ use cbb_control_state::ControlState;
 use cbb_evidence::Interval;
 use cbb_format::{Hash, NANOSECONDS_PER_SECOND, Pose, ShardId};
 use cbb_transparency::{LogError, Transparency};
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 
+use self::batch_budget::BatchBudget;
 use self::cursor::MAX_PENDING_LEAVES;
 use self::reported_losses::list_reported_losses;
 use self::selection::StreamSelection;
 use self::shard_reader::{ShardOutput, ShardReader};
 use crate::engine::MAX_OPEN_STREAMS;
 use crate::evaluation::session::QuerySession;
-use crate::{QueryError, ScopedEngine};
+use crate::response::body::{BodyLease, start_body};
+use crate::{Body, QueryError, ScopedEngine};
 
 pub use cursor::StreamCursor;
 pub(crate) use leaf_scan::ScanLeaves;
 pub use selection::StreamFilter;
 
-/// The size of a batch's events. Each shard of a batch exceeds its share by a factor of about two, and one segment.
-const BATCH_BYTES: u64 = 4 << 20;
 /// Further shards take their turn in the next batch.
 const MAX_SHARDS_PER_BATCH: usize = 128;
 const MAX_CONCURRENT_SHARDS: usize = 32;
@@ -66,7 +67,7 @@ pub struct StreamEvent {
     pub entry_interval: Interval,
     /// The robot's clock at the entry.
     pub wall_time: i64,
-    /// One line with the fields of a query's event, and `site`.
+    /// One line with the fields of a query's event, and `site`. It counts against the memory of queries.
     pub json: Bytes,
     hlc: u64,
 }
@@ -85,6 +86,16 @@ pub struct StreamBatch {
     pub delayed_count: usize,
 }
 
+/// Counts one open stream against this node's limit.
+pub struct StreamSlot(BodyLease);
+
+impl StreamSlot {
+    /// Returns a body with the contents of `source`. A task polls `source`, so a reader that stalls suspends no batch.
+    pub fn into_body(self, source: impl Stream<Item = Bytes> + Send + 'static) -> Body {
+        start_body(source.map(Ok), self.0)
+    }
+}
+
 impl StreamCursor {
     /// Returns the shards of which the log has entries that the cursor has neither passed nor reported as a gap.
     pub fn list_unread_shards(&self) -> BTreeSet<ShardId> {
@@ -100,13 +111,14 @@ impl From<LogError> for QueryError {
 }
 
 impl ScopedEngine {
-    /// Returns a guard that counts one open stream against this node's limit.
-    pub fn acquire_stream_slot(&self) -> Result<impl Send + Sync + use<>, QueryError> {
-        self.0.stream_slots.try_acquire(self.2).ok_or_else(|| {
+    /// Returns the slot of one open stream.
+    pub fn acquire_stream_slot(&self) -> Result<StreamSlot, QueryError> {
+        let slot = self.0.stream_slots.try_acquire(self.2).ok_or_else(|| {
             QueryError::Overloaded(format!(
                 "this node has reached its limit of {MAX_OPEN_STREAMS} open streams, and this user an equal share; retry"
             ))
-        })
+        })?;
+        Ok(StreamSlot(BodyLease { _slot: slot.into(), memory_shortage: self.0.memory_shortage.subscribe() }))
     }
 
     /// Returns the cursor before the events that are received from `from_ns` on, or else from now on.
@@ -149,6 +161,10 @@ impl ScopedEngine {
         cursor: &StreamCursor,
     ) -> Result<StreamBatch, QueryError> {
         let session = self.start_stream_session().await?;
+        if let Err(cause) = cbb_spill::check_space() {
+            self.0.memory_shortage.send_replace(());
+            return Err(QueryError::Overloaded(format!("{cause}; retry")));
+        }
         let (state, mut cursor) = (&*session.state, cursor.clone());
         cursor.check_fleet(state)?;
         let selection = StreamSelection::new(&session, filter);
@@ -167,17 +183,23 @@ impl ScopedEngine {
             log,
             selection: &selection.into(),
             min_receipt_ns: cursor.min_receipt_ns,
-            max_bytes: BATCH_BYTES / shards.len().max(1) as u64,
+            budget: BatchBudget::new(shards.len()),
+            load_pool: &self.0.stream_load_pool,
             free_pending_count: AtomicUsize::new(MAX_PENDING_LEAVES - cursor.pending.len() - due_leaves.len()),
         };
-        let reads = Vec::from_iter(shards.into_iter().map(|(shard, position)| reader.read_shard(shard, position)));
-        let retries = Vec::from_iter(due_leaves.into_iter().map(|leaf| reader.retry_leaf(leaf)));
-        let waits = Vec::from_iter(due_waits.into_iter().map(|wait| reader.retry_schema_wait(wait)));
-        let (wait_outputs, retry_outputs, outputs): (Vec<ShardOutput>, Vec<ShardOutput>, Vec<ShardOutput>) = futures::join!(
+        // With a budget of their own, retries advance beside shards that exhaust every batch.
+        let budget = BatchBudget::new(due_leaves.len() + due_waits.len());
+        let retry_reader = ShardReader { budget, free_pending_count: AtomicUsize::new(0), ..reader };
+        let read_shard = |(index, (shard, position))| reader.read_shard(shard, position, index == 0);
+        let reads = Vec::from_iter(shards.into_iter().enumerate().map(read_shard));
+        let retries = Vec::from_iter(due_leaves.into_iter().map(|leaf| retry_reader.retry_leaf(leaf)));
+        let waits = Vec::from_iter(due_waits.into_iter().map(|wait| retry_reader.retry_schema_wait(wait)));
+        let (wait_outputs, retry_outputs, mut outputs): (Vec<ShardOutput>, Vec<ShardOutput>, Vec<ShardOutput>) = futures::join!(
             futures::stream::iter(waits).buffered(MAX_CONCURRENT_SHARDS).collect(),
             futures::stream::iter(retries).buffered(MAX_CONCURRENT_SHARDS).collect(),
             futures::stream::iter(reads).buffered(MAX_CONCURRENT_SHARDS).collect()
         );
+        outputs.sort_by_key(|output| !output.is_postponed);
         for output in wait_outputs.into_iter().chain(retry_outputs).chain(outputs) {
             has_more |= output.has_more || (output.remainder.is_some() && !output.is_delayed);
             if output.has_more {

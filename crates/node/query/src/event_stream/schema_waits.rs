@@ -55,8 +55,16 @@ impl ShardReader<'_> {
         let decided =
             SequenceSet::from_iter([(last >= sequences.first).then(|| SequenceRange::new(sequences.first, last))?]);
         scan.matches.retain(|found| found.sequence <= last);
-        let matches = LeafMatches { robot: robot.clone(), chain: stream.chain, matches: scan.matches };
-        let delivery = session.load_deliveries(self.selection, [(0, matches)]).await.remove(&0)?;
+        if !scan.matches.is_empty() && !self.budget.try_reserve(scan.byte_count) {
+            return Some(ShardOutput {
+                schema_waits: vec![SchemaWait { stream, sequences }],
+                has_more: true,
+                ..output
+            });
+        }
+        let (matches, segment_bytes) = (scan.matches, scan.segment_bytes);
+        let matches = LeafMatches { robot: robot.clone(), chain: stream.chain, matches, segment_bytes };
+        let delivery = session.load_deliveries(self.selection, self.load_pool, [(0, matches)]).await.remove(&0)?;
         for (reason, missing) in [
             (GapReason::Absent, SequenceSet::from_iter((scan.held_count == 0).then_some(sequences))),
             (

@@ -8,9 +8,11 @@ use cbb_api::stream::{GapReason, StreamGap};
 use cbb_api::window::format_time;
 use cbb_control_state::Robot;
 use cbb_format::{SequenceRange, SequenceSet, ShardId, StreamKey};
+use cbb_platform::FairPool;
 use cbb_transparency::{LoggedTree, LostTrees, Transparency};
 use futures::future::join_all;
 
+use super::batch_budget::BatchBudget;
 use super::cursor::{LeafPosition, PendingLeaf, SchemaWait};
 use super::delivery::LeafMatches;
 use super::leaf_scan::{LeafRange, LeafScan, ScanLeaves};
@@ -44,11 +46,18 @@ pub(super) struct ShardOutput {
     pub(super) remainder: Option<(ShardId, LeafPosition)>,
     /// Whether `remainder` waits for replicas.
     pub(super) is_delayed: bool,
+    /// Whether the batch had no room for the shard, which then precedes the other shards in the next batch.
+    pub(super) is_postponed: bool,
 }
 
 impl ShardOutput {
     fn stop_at(&mut self, shard: ShardId, position: LeafPosition, is_delayed: bool) {
         (self.remainder, self.is_delayed) = (Some((shard, position)), is_delayed);
+    }
+
+    fn postpone_at(&mut self, shard: ShardId, position: LeafPosition) {
+        self.stop_at(shard, position, false);
+        self.is_postponed = true;
     }
 }
 
@@ -58,16 +67,20 @@ pub(super) struct ShardReader<'a> {
     pub(super) log: &'a Transparency,
     pub(super) selection: &'a Arc<StreamSelection>,
     pub(super) min_receipt_ns: i64,
-    /// One shard's share of the batch.
-    pub(super) max_bytes: u64,
+    pub(super) budget: BatchBudget,
+    pub(super) load_pool: &'a FairPool,
     /// How many further pending leaves the cursor can hold.
     pub(super) free_pending_count: AtomicUsize,
 }
 
 impl ShardReader<'_> {
-    /// Reads `shard` from `position` on.
-    pub(super) async fn read_shard(&self, shard: ShardId, mut position: LeafPosition) -> ShardOutput {
+    /// Reads `shard` from `position` on. A shard that `is_first` in its batch is never postponed, so each gets its turn.
+    pub(super) async fn read_shard(&self, shard: ShardId, mut position: LeafPosition, is_first: bool) -> ShardOutput {
         let (mut output, mut leaves) = (ShardOutput::default(), Vec::new());
+        if !is_first && self.budget.is_exhausted() {
+            output.postpone_at(shard, position);
+            return output;
+        }
         for tree_count in 1.. {
             let tree = match self.read_tree(shard, position.index).await {
                 Ok(Some(tree)) => tree,
@@ -95,7 +108,7 @@ impl ShardReader<'_> {
                 .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1))
                 .is_ok()
         };
-        self.deliver_leaves(leaves, self.max_bytes, reserve_pending_leaf, &mut output).await;
+        self.deliver_leaves(leaves, self.budget.share_bytes, is_first, reserve_pending_leaf, &mut output).await;
         output
     }
 
@@ -112,7 +125,7 @@ impl ShardReader<'_> {
                 sequences: SequenceRange::new(first, progress.last_sequence.clamp(first, last)),
                 ..leaf.range
             };
-            self.deliver_leaves(vec![Leaf { progress, range, ..leaf }], u64::MAX, || true, &mut output).await;
+            self.deliver_leaves(vec![Leaf { progress, range, ..leaf }], u64::MAX, false, || true, &mut output).await;
         }
         if output.remainder.take().is_some() {
             (output.pending, output.is_delayed) = (vec![progress], false);
@@ -189,6 +202,7 @@ impl ShardReader<'_> {
         &self,
         mut leaves: Vec<Leaf>,
         max_bytes: u64,
+        is_first: bool,
         reserve_pending_leaf: impl Fn() -> bool,
         output: &mut ShardOutput,
     ) {
@@ -202,14 +216,19 @@ impl ShardReader<'_> {
         } else if let Some(Leaf { progress, .. }) = leaves.get(scans.len()) {
             output.stop_at(progress.shard, progress.position, scans.is_empty());
         }
-        let mut new_matches = Vec::new();
+        let (mut new_matches, mut byte_count) = (Vec::new(), 0);
         for (index, (leaf, scan)) in leaves.iter().zip(&mut scans).enumerate() {
             if scan.is_complete || scan.held_count > leaf.progress.delivered_count {
                 let (robot, matches) = (leaf.robot.clone(), std::mem::take(&mut scan.matches));
-                new_matches.push((index, LeafMatches { robot, chain: leaf.range.stream.chain, matches }));
+                let (chain, segment_bytes) = (leaf.range.stream.chain, scan.segment_bytes);
+                byte_count += if matches.is_empty() { 0 } else { scan.byte_count };
+                new_matches.push((index, LeafMatches { robot, chain, matches, segment_bytes }));
             }
         }
-        let mut deliveries = self.session.load_deliveries(self.selection, new_matches).await;
+        if !self.budget.try_reserve(byte_count) && !is_first {
+            return output.postpone_at(leaves[0].progress.shard, leaves[0].progress.position);
+        }
+        let mut deliveries = self.session.load_deliveries(self.selection, self.load_pool, new_matches).await;
         let mut missing = BTreeMap::<(GapReason, StreamKey), (Arc<Robot>, SequenceSet)>::new();
         for (index, (Leaf { mut progress, range, robot, logged_at }, scan)) in leaves.into_iter().zip(scans).enumerate()
         {
