@@ -200,6 +200,26 @@ async fn webhook_receives_every_finding_despite_errors_and_a_new_leader() {
 }
 
 #[tokio::test]
+async fn webhook_that_refuses_large_requests_receives_every_finding() {
+    let (max_count, robots) = (Arc::new(AtomicUsize::new(0)), Arc::new(std::sync::Mutex::new(BTreeSet::new())));
+    let (receiver_count, received_robots) = (max_count.clone(), robots.clone());
+    let receive = async move |body: Bytes| {
+        let list: Value = serde_json::from_slice(&body).unwrap();
+        let names = list_field(&list["findings"], "robot");
+        if names.len() > receiver_count.load(Ordering::Relaxed) {
+            return StatusCode::PAYLOAD_TOO_LARGE;
+        }
+        received_robots.lock().unwrap().extend(names.into_iter().map(str::to_owned));
+        StatusCode::NO_CONTENT
+    };
+    let url = start_mock_server(|_| axum::Router::new().fallback(receive)).await;
+    let cluster = TestCluster::start_with(3, &format!("webhook.url = '{url}'")).await;
+    tokio::join!(cause_finding(&cluster, "cart"), cause_finding(&cluster, "lift"));
+    max_count.store(1, Ordering::Relaxed);
+    wait_until("both findings are delivered", async || (robots.lock().unwrap().len() == 2).then_some(())).await;
+}
+
+#[tokio::test]
 async fn finding_can_be_annotated_and_is_hidden_from_other_sites() {
     let cluster = TestCluster::start().await;
     cause_finding(&cluster, "cart").await;

@@ -55,11 +55,10 @@ pub(crate) struct Webhook {
 }
 
 impl Webhook {
-    /// Sends the findings after the cursor, and returns the new cursor.
-    async fn send_findings(&self, state: &Arc<ControlState>) -> Result<u64, String> {
+    /// Sends up to `max_count` findings after the cursor, and returns the new cursor.
+    async fn send_findings(&self, state: &Arc<ControlState>, max_count: usize) -> Result<u64, String> {
         let records = (state.access.webhook_cursor as usize..).map_while(|index| state.findings.get_by_index(index));
-        let findings: Vec<_> =
-            records.take(MAX_FINDINGS_PER_REQUEST).map(|record| describe_finding(state, record)).collect();
+        let findings: Vec<_> = records.take(max_count).map(|record| describe_finding(state, record)).collect();
         let cursor = state.access.webhook_cursor + findings.len() as u64;
         let body = serde_json::to_vec(&FindingList { findings, limits_reached: Vec::new(), warnings: Vec::new() })
             .expect("a finding has no maps");
@@ -68,7 +67,7 @@ impl Webhook {
     }
 
     pub(crate) async fn deliver_findings(self, control: Control, job: cbb_platform::JobHandle) {
-        let mut interval = MIN_INTERVAL;
+        let (mut interval, mut max_count) = (MIN_INTERVAL, MAX_FINDINGS_PER_REQUEST);
         loop {
             tokio::time::sleep(interval).await;
             let state = control.get_state();
@@ -76,14 +75,15 @@ impl Webhook {
                 job.clear_failure();
                 continue;
             }
-            match job.run(self.send_findings(&state)).await {
+            match job.run(self.send_findings(&state, max_count)).await {
                 Ok(cursor) => {
-                    interval = MIN_INTERVAL;
+                    (interval, max_count) = (MIN_INTERVAL, (max_count * 2).min(MAX_FINDINGS_PER_REQUEST));
                     // If this fails, the same findings are sent again.
                     let _ = control.propose(Command::Access(AccessCommand::AdvanceWebhookCursor(cursor))).await;
                 }
                 Err(error) => {
-                    interval = (interval * 2).min(MAX_RETRY_INTERVAL);
+                    // The request can be too large for the receiver, or for its link.
+                    (interval, max_count) = ((interval * 2).min(MAX_RETRY_INTERVAL), max_count.div_ceil(8));
                     tracing::warn!(%error, retry_interval = ?interval, "cannot deliver findings to webhook.url");
                 }
             }
