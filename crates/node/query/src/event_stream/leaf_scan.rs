@@ -27,6 +27,8 @@ use crate::{EventFilter, FieldStatistics};
 const MAX_CONCURRENT_LEAVES: usize = 4;
 /// About the size of an event's JSON without its payload.
 const EVENT_BYTES: u64 = 600;
+/// The payload bytes of a segment beyond this count as those of its matches.
+const LARGE_SEGMENT_BYTES: u64 = 256 << 10;
 /// This many decoded bytes count like one byte of a match, which bounds the time of a scan that finds nothing.
 const DECODED_BYTES_DIVISOR: u64 = 16;
 /// How long one replica is awaited before the next is asked too.
@@ -173,10 +175,13 @@ impl ScanLeaves {
                 if let Some(values) = values.unwrap_or_else(|| Some(vec![None; filter.selected_paths.len()])) {
                     let (payload_checksum, fields) = (payload.map(compute_checksum), filter.encode_fields(&values));
                     scan.matches.push(LeafMatch { sequence, hlc, payload_checksum, fields });
-                    scan.byte_count += EVENT_BYTES + summary.payload_bytes / summary.range.sequences.get_count();
                 }
             }
-            if scan.matches.len() > match_count {
+            if let added_count @ 1.. = (scan.matches.len() - match_count) as u64 {
+                // One entry can have nearly all bytes of a large segment.
+                let mean_bytes = summary.payload_bytes / summary.range.sequences.get_count();
+                let min_bytes = summary.payload_bytes.saturating_sub(LARGE_SEGMENT_BYTES);
+                scan.byte_count += added_count * EVENT_BYTES + min_bytes.max(added_count * mean_bytes);
                 scan.segment_bytes += summary.payload_bytes + record.segment.len() as u64;
             }
         }
