@@ -12,6 +12,7 @@ use cbb_format::{
 use cbb_platform::WorkClass;
 
 use crate::StoreError;
+use crate::branch_hashes::compare_with_branches;
 use crate::clock_order::find_disjoint_fork;
 use crate::fork::Fork;
 use crate::index::Entry;
@@ -153,20 +154,26 @@ pub(crate) fn choose_branch(
 /// Returns the hashes that `record` implies, by sequence: the hash of its predecessor and the hash of each entry. A
 /// tombstone implies only the hashes at its two ends.
 pub(crate) async fn compute_hashes(reader: &Reader, record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
+    if record.is_tombstone() {
+        return decode_hashes(record);
+    }
+    let record = record.clone();
+    reader.disk.platform.run_blocking(WorkClass::Repair, move || decode_hashes(&record)).await
+}
+
+/// As [`compute_hashes`], on the caller's thread.
+pub(crate) fn decode_hashes(record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
     let (bytes, range) = (record.segment.clone(), record.get_summary().range);
     let previous = range.sequences.first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
     if record.is_tombstone() {
         return Ok(previous.into_iter().chain([(range.sequences.last, range.last_hash)]).collect());
     }
-    let compute = move || {
-        let mut decoded = DecodedSegment::default();
-        Segment::parse(bytes).and_then(|segment| decoded.decode(&segment)).map_err(|error| StoreError::Corrupt {
-            reason: format!("the segment with sequences {}: {error}", range.sequences),
-        })?;
-        let entries = (range.sequences.first..).zip(decoded.get_hashes().iter().copied());
-        Ok(previous.into_iter().chain(entries).collect())
-    };
-    reader.disk.platform.run_blocking(WorkClass::Repair, compute).await
+    let mut decoded = DecodedSegment::default();
+    Segment::parse(bytes).and_then(|segment| decoded.decode(&segment)).map_err(|error| StoreError::Corrupt {
+        reason: format!("the segment with sequences {}: {error}", range.sequences),
+    })?;
+    let entries = (range.sequences.first..).zip(decoded.get_hashes().iter().copied());
+    Ok(previous.into_iter().chain(entries).collect())
 }
 
 /// Returns the record of `branch` that has `sequence`, and a tombstone only if there is no other.
@@ -319,7 +326,7 @@ pub(crate) async fn decide_branch<T>(
     mut apply: impl FnMut(StreamSlot, &mut Stream, Decision, &mut Vec<QueuedRecord>) -> T,
 ) -> Result<(T, Tickets), StoreError> {
     let (summary, tables) = (candidate.get_summary(), &reader.tables);
-    let (mut comparisons, mut last_missing) = (InteriorComparisons::default(), None);
+    let (mut comparisons, mut last_missing, mut is_first_attempt) = (InteriorComparisons::default(), None, true);
     loop {
         let (result, tickets) = tables.queues.submit(priority, |queued| {
             tables.streams.update_stream(&summary.stream, |slot, stream| {
@@ -331,6 +338,12 @@ pub(crate) async fn decide_branch<T>(
             Ok(output) => return Ok((output, tickets)),
             Err(missing) => missing,
         };
+        if let (Candidate::Record(record), true) = (candidate, std::mem::take(&mut is_first_attempt)) {
+            comparisons = compare_with_branches(reader, record).await;
+            if comparisons.contains_key(&(missing.branch, missing.sequence)) {
+                continue;
+            }
+        }
         if last_missing.replace(missing) == Some(missing) {
             // The record may be the last copy of what a damaged object had.
             let is_archived = || reader.get_archived_sequences(&summary.stream).contains(missing.sequence);

@@ -12,6 +12,7 @@ mod ancestry;
 mod anchors;
 mod block;
 mod block_read;
+mod branch_hashes;
 mod branching;
 mod buffer_pool;
 mod cache;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use cbb_format::{ClockReading, SequenceRange, Summary};
 
 use crate::block::can_precede;
-use crate::ranges::{Branch, StreamRanges};
+use crate::ranges::{Branch, Layer, StreamRanges};
 
 /// Returns the branch and the ranges on both sides of each hole.
 pub(crate) fn iter_holes(ranges: &StreamRanges) -> impl Iterator<Item = (Branch, SequenceRange, SequenceRange)> {
@@ -16,7 +16,8 @@ pub(crate) fn iter_holes(ranges: &StreamRanges) -> impl Iterator<Item = (Branch,
 }
 
 fn is_range_end(ranges: &StreamRanges, (branch, sequence): (Branch, u64)) -> bool {
-    (ranges.get_layers().iter().filter(|(layer, _)| layer.branch == branch))
+    ranges
+        .iter_generations(Layer::original(branch))
         .filter_map(|(_, list)| list.find_covering(SequenceRange::new(sequence, sequence)))
         .any(|range| [range.sequences.first, range.sequences.last].contains(&sequence))
 }

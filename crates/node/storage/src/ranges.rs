@@ -1,6 +1,8 @@
 //! Coalesced hash-linked ranges, per branch of a stream.
 
-use cbb_format::{ChainRange, SequenceRange, SequenceSet};
+use std::collections::BTreeSet;
+
+use cbb_format::{ChainRange, Hash, SequenceRange, SequenceSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -109,9 +111,15 @@ impl StreamRanges {
         self.iter().filter(|(layer, _)| predicate(*layer)).map(|(_, range)| range.sequences).collect()
     }
 
+    /// Iterates over the layers of `first.branch` from `first.generation` upwards.
+    pub fn iter_generations(&self, first: Layer) -> impl Iterator<Item = &(Layer, RangeList)> {
+        let later = &self.0[self.0.partition_point(|(layer, _)| *layer < first)..];
+        later.iter().take_while(move |(layer, _)| layer.branch == first.branch)
+    }
+
     /// Returns the layers of `branch`.
     pub fn select_branch(&self, branch: Branch) -> Self {
-        Self(self.0.iter().filter(|(layer, _)| layer.branch == branch).cloned().collect())
+        Self(self.iter_generations(Layer::original(branch)).cloned().collect())
     }
 
     pub fn insert(&mut self, layer: Layer, range: ChainRange) {
@@ -136,8 +144,8 @@ impl StreamRanges {
     pub fn covers(&self, layer: Layer, mut sequences: SequenceRange) -> bool {
         loop {
             let start = SequenceRange::new(sequences.first, sequences.first);
-            let covered_last = (self.0.iter())
-                .filter(|(held, _)| held.branch == layer.branch && *held >= layer)
+            let covered_last = self
+                .iter_generations(layer)
                 .filter_map(|(_, list)| Some(list.find_covering(start)?.sequences.last))
                 .max();
             match covered_last {
@@ -171,14 +179,24 @@ impl StreamRanges {
         }
         ranges.sort_unstable();
         let mut coalesced: Vec<ChainRange> = Vec::new();
+        // The last sequence, the last hash and the index of each coalesced range.
+        let mut ends = BTreeSet::<(u64, Hash, usize)>::new();
         for range in ranges {
-            match (coalesced.iter_mut()).find(|earlier| earlier.is_continued_by(&range)) {
-                Some(earlier) => {
-                    earlier.sequences.last = range.sequences.last;
-                    earlier.last_hash = range.last_hash;
+            let find_end =
+                |last| ends.range((last, range.previous_hash, 0)..=(last, range.previous_hash, usize::MAX)).next();
+            let index = match range.sequences.first.checked_sub(1).and_then(find_end).copied() {
+                Some(end @ (.., index)) => {
+                    ends.remove(&end);
+                    let earlier = &mut coalesced[index];
+                    (earlier.sequences.last, earlier.last_hash) = (range.sequences.last, range.last_hash);
+                    index
                 }
-                None => coalesced.push(range),
-            }
+                None => {
+                    coalesced.push(range);
+                    coalesced.len() - 1
+                }
+            };
+            ends.insert((range.sequences.last, range.last_hash, index));
         }
         coalesced
     }

@@ -36,7 +36,7 @@ pub struct RecordPage<T = StoredRecord> {
 
 impl Disk {
     /// Reads `nodes`. It may omit the records before `first_sequence`, and those outside `selection`.
-    async fn read_blocks<T: RecordPart>(
+    pub(crate) async fn read_blocks<T: RecordPart>(
         self: &Arc<Self>,
         nodes: &[Node],
         first_sequence: u64,
@@ -118,6 +118,8 @@ impl Reader {
             let matches = |node: &Node| predicate(node) && is_block_selected(node.get_sequences());
             select_blocks::<T>(search, matches, sequences, max_bytes)
         };
+        // Metadata is cached, and much smaller than the selected records.
+        let selection = selection.filter(|_| !T::IS_METADATA);
         for _ in 0..MAX_ATTEMPTS {
             let (nodes, next_sequence) = self.search(stream, select.clone()).await?;
             let is_cold = |node: &Node| node.get_entry().is_some_and(|entry| entry.object.is_some());

@@ -10,6 +10,7 @@ use cbb_format::{
 use cbb_platform::Platform;
 use tokio::sync::mpsc;
 
+use crate::branch_hashes::{MIN_BATCHED_BRANCHES, read_branch_hashes};
 use crate::branching::{find_fork, read_held_hash};
 use crate::clock_order::find_reordering;
 use crate::disk::Disk;
@@ -247,11 +248,15 @@ impl Store {
     ) -> Result<Option<(ChainRange, bool)>, StoreError> {
         let ranges = self.reader.tables.streams.get_durable_ranges(stream);
         let ranges = ranges.iter().filter(|(_, range)| range.sequences.contains(sequence));
-        let mut expired_entry = None;
-        for (layer, &range) in Vec::from_iter(ranges) {
-            let held_hash = match sequence == range.sequences.last {
-                true => Some(Some(range.last_hash)),
-                false => read_held_hash(&self.reader, stream, layer.branch, sequence).await?,
+        let (mut expired_entry, mut known_hashes) = (None, std::collections::BTreeMap::new());
+        for (index, (layer, &range)) in Vec::from_iter(ranges).into_iter().enumerate() {
+            if index + 1 == MIN_BATCHED_BRANCHES {
+                known_hashes = read_branch_hashes(&self.reader, stream, sequence).await;
+            }
+            let end_hash = (sequence == range.sequences.last).then_some(range.last_hash);
+            let held_hash = match end_hash.or_else(|| known_hashes.get(&layer.branch).copied()) {
+                Some(hash) => Some(Some(hash)),
+                None => read_held_hash(&self.reader, stream, layer.branch, sequence).await?,
             };
             match held_hash {
                 Some(Some(held_hash)) if held_hash == *hash => return Ok(Some((range, false))),
@@ -280,6 +285,25 @@ impl Store {
         selection: SequenceSet,
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
+        self.read_selected_page(stream, selection, max_bytes).await
+    }
+
+    /// Like [`Store::read_selected_records`], without reading the segments.
+    pub async fn read_selected_metadata_page(
+        &self,
+        stream: &StreamKey,
+        selection: SequenceSet,
+        max_bytes: usize,
+    ) -> Result<RecordPage<RecordMetadata>, StoreError> {
+        self.read_selected_page(stream, selection, max_bytes).await
+    }
+
+    async fn read_selected_page<T: crate::block_read::RecordPart>(
+        &self,
+        stream: &StreamKey,
+        selection: SequenceSet,
+        max_bytes: usize,
+    ) -> Result<RecordPage<T>, StoreError> {
         let (Some(first), Some(last)) = (selection.get_ranges().first(), selection.get_ranges().last()) else {
             return Ok(RecordPage { records: Vec::new(), next_sequence: None });
         };
@@ -303,12 +327,7 @@ impl Store {
         stream: &StreamKey,
         selection: SequenceSet,
     ) -> Result<Vec<RecordMetadata>, StoreError> {
-        let reads = selection.get_ranges().iter().map(|&sequences| self.read_metadata(stream, sequences, usize::MAX));
-        let mut records =
-            Vec::from_iter(futures::future::try_join_all(reads).await?.into_iter().flat_map(|page| page.records));
-        records.sort_by_key(|record| record.summary.range);
-        records.dedup_by_key(|record| record.summary.range);
-        Ok(records)
+        Ok(self.read_selected_page(stream, selection, usize::MAX).await?.records)
     }
 
     /// Returns the summary of each record that overlaps `sequences`.

@@ -107,10 +107,7 @@ impl ShardRanges {
     /// Its high bits increase at each tree that logs ranges again, so that every search reads that tree.
     fn count_logged(&self, tree: &ShardTree) -> u128 {
         let count = |(_, row, requested): (_, &StreamLeaves, &SequenceSet)| {
-            let logged = row.logged.0.iter().flat_map(SequenceSet::get_ranges);
-            let common =
-                logged.flat_map(|logged| requested.get_ranges().iter().filter_map(|range| range.intersect(logged)));
-            common.map(|range| range.get_count()).sum::<u64>()
+            row.logged.0.iter().map(|level| level.intersect(requested).get_count()).sum::<u64>()
         };
         u128::from(tree.last_relog_number) << 64 | u128::from(self.join_streams(tree).map(count).sum::<u64>())
     }

@@ -3,8 +3,8 @@
 //! The work is the difference between what the store holds and what the shard's latest tree lists
 //! as logged, so a new primary continues exactly where the last committed tree ends.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -36,6 +36,7 @@ const MAX_TREE_LEAVES: usize = 16_384;
 /// A tree takes a round of the log whatever its size, so this sets how fast one robot's backlog is logged.
 const MAX_RECORDS_PER_STREAM: usize = 2048;
 const METADATA_PAGE_BYTES: usize = 1 << 20;
+const SEAL_PAGE_BYTES: usize = 4 << 20;
 /// Bounds the reads for a robot that changes zones constantly. Its earlier zone intervals share one leaf.
 const MAX_ZONE_INTERVALS_PER_LEAF: usize = 16;
 const MAX_CONCURRENT_READS: usize = 8;
@@ -288,9 +289,9 @@ async fn add_fork_prefixes(
 ) -> Result<SequenceSet, StoreError> {
     let mut extended = sequences.clone();
     let fork_starts = held.0.iter().skip(1).flat_map(SequenceSet::get_ranges).map(|range| range.first);
-    for last in
-        Vec::from_iter(fork_starts.filter(|first| sequences.contains(*first)).filter_map(|start| start.checked_sub(1)))
-    {
+    for last in BTreeSet::from_iter(
+        fork_starts.filter(|first| sequences.contains(*first)).filter_map(|start| start.checked_sub(1)),
+    ) {
         let Some(end) =
             store.read_summaries(stream, SequenceRange::new(last, last)).await?.pop().map(|summary| summary.last)
         else {
@@ -338,22 +339,16 @@ async fn read_leaves(
     held: BranchLevels,
     mut sequences: SequenceSet,
 ) -> Result<StreamProgress, StoreError> {
-    let (mut summaries, mut next_sequence) = (Vec::new(), None);
-    for &range in sequences.get_ranges() {
-        // A read of recent metadata never waits, and thousands of them would hold a thread that serves requests.
+    let (mut summaries, mut next_sequence) = (Vec::new(), Some(0));
+    while let Some(first) = next_sequence.filter(|_| summaries.len() < MAX_RECORDS_PER_STREAM) {
+        // A read of recent metadata never waits, and many of them would hold a thread that serves requests.
         tokio::task::coop::consume_budget().await;
-        next_sequence = Some(range.first);
-        while let Some(first) = next_sequence.filter(|_| summaries.len() < MAX_RECORDS_PER_STREAM) {
-            let unread = SequenceRange::new(first, range.last);
-            let page = store.read_metadata(&status.key, unread, METADATA_PAGE_BYTES).await?;
-            next_sequence = page.next_sequence;
-            // A record that overlaps two pages is in both.
-            let is_new = |summary: &Summary| first == range.first || summary.range.sequences.first >= first;
-            summaries.extend(page.records.into_iter().map(|record| record.summary).filter(is_new));
-        }
-        if next_sequence.is_some() {
-            break;
-        }
+        let unread = sequences.intersect(&SequenceSet::from_iter([SequenceRange::new(first, u64::MAX)]));
+        let page = store.read_selected_metadata_page(&status.key, unread, METADATA_PAGE_BYTES).await?;
+        next_sequence = page.next_sequence;
+        // A record that overlaps two pages is in both.
+        let is_new = |summary: &Summary| summary.range.sequences.first >= first;
+        summaries.extend(page.records.into_iter().map(|record| record.summary).filter(is_new));
     }
     if let Some(next_sequence) = next_sequence {
         sequences.remove(SequenceRange::new(next_sequence, u64::MAX));
@@ -377,12 +372,21 @@ async fn read_leaves(
     Ok(StreamProgress { stream: status.key, held, leaves, sequences, is_complete: next_sequence.is_none() })
 }
 
-/// Returns the seal at the end of `leaf`, from whichever branch of a forked `stream` has it.
-async fn read_branch_seal(store: &Store, stream: &StreamKey, leaf: &StreamLeaf) -> Result<Option<Seal>, StoreError> {
-    let end = SequenceRange::new(leaf.sequences.last, leaf.sequences.last);
-    let records = store.read_records(stream, end, usize::MAX).await?.records.into_iter();
-    let mut seals = records.filter_map(|record| Segment::parse(record.segment).ok()?.seals.pop());
-    Ok(seals.find(|seal| seal.body.hash.0 == leaf.last_hash))
+/// Returns the final seals of the records of a forked `stream` that overlap `sequences`, by their hashes.
+async fn read_branch_seals(
+    store: &Store,
+    stream: &StreamKey,
+    mut sequences: SequenceSet,
+) -> Result<BTreeMap<cbb_merkle::Hash, Seal>, StoreError> {
+    let mut seals = BTreeMap::new();
+    while !sequences.is_empty() {
+        let page = store.read_selected_records(stream, sequences.clone(), SEAL_PAGE_BYTES).await?;
+        for seal in page.records.into_iter().filter_map(|record| Segment::parse(record.segment).ok()?.seals.pop()) {
+            seals.entry(seal.body.hash.0).or_insert(seal);
+        }
+        sequences.remove(SequenceRange::new(0, page.next_sequence.map_or(u64::MAX, |next| next - 1)));
+    }
+    Ok(seals)
 }
 
 /// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a zone interval ends inside one of
@@ -398,10 +402,19 @@ async fn bind_seals(
         if requests.is_empty() {
             break;
         }
-        let positions = requests.iter().map(|&(_, sequence)| (status.key, sequence));
-        let seals = store.read_seals(positions.collect()).await?;
-        for ((mut index, sequence), seal) in std::mem::take(&mut requests).into_iter().zip(seals) {
-            let Some(seal) = seal else { continue };
+        // The leaves of many branches end at the same sequences.
+        let sequences = BTreeSet::from_iter(requests.iter().map(|&(_, sequence)| sequence));
+        let seals = store.read_seals(sequences.iter().map(|&sequence| (status.key, sequence)).collect()).await?;
+        let seals = BTreeMap::from_iter(sequences.into_iter().zip(seals).filter_map(|(key, seal)| Some((key, seal?))));
+        let is_other_branch = |&&(index, sequence): &&(usize, u64)| {
+            sequence == leaves[index].sequences.last
+                && seals.get(&sequence).is_some_and(|seal| seal.body.hash.0 != leaves[index].last_hash)
+        };
+        let other_ends = requests.iter().filter(is_other_branch).map(|&(_, last)| SequenceRange::new(last, last));
+        let other_ends = SequenceSet::from_iter(other_ends);
+        let branch_seals = read_branch_seals(store, &status.key, other_ends).await?;
+        for (mut index, sequence) in std::mem::take(&mut requests) {
+            let Some(seal) = seals.get(&sequence) else { continue };
             if sequence < leaves[index].sequences.last {
                 let sequences = SequenceRange::new(leaves[index].sequences.first, sequence);
                 leaves[index].sequences.first = sequence + 1;
@@ -416,8 +429,7 @@ async fn bind_seals(
                 index = leaves.len() - 1;
             }
             let leaf = &mut leaves[index];
-            let is_other_branch = seal.body.hash.0 != leaf.last_hash;
-            let seal = if is_other_branch { read_branch_seal(store, &status.key, leaf).await? } else { Some(seal) };
+            let seal = if seal.body.hash.0 == leaf.last_hash { Some(seal) } else { branch_seals.get(&leaf.last_hash) };
             let Some(seal) = seal else { continue };
             leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
             if !seal.body.zone.is_empty() {
@@ -458,6 +470,30 @@ mod tests {
         let (status, held, unlogged) = find_unlogged_ranges(status, &rows, &BTreeMap::new()).unwrap();
         let leaves = read_available_leaves(&store, status, held, unlogged).await.unwrap().leaves;
         assert!(leaves.iter().any(|leaf| leaf.sequences.last == 9), "{leaves:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn seals_of_many_branches_cost_one_read_of_each_branch() {
+        const BRANCH_COUNT: u32 = 40;
+        let (disk, mut chain) = (MemoryFileSystem::default(), TestChain::generate(1, 15));
+        let config = StoreConfig { reserved_disk_bytes: 0, ..StoreConfig::new("/store") };
+        let store = Store::open(create_memory_platform(&disk, 1), config).await.unwrap();
+        store.insert(vec![chain.build_record(0, 9)], Priority::Bulk).await.unwrap();
+        for variant in 0..BRANCH_COUNT {
+            chain.variant = variant;
+            let fork = chain.fork_at(10);
+            store.insert(vec![fork.build_record(10, 14)], Priority::Bulk).await.unwrap();
+        }
+        store.flush().await.unwrap();
+
+        let status = store.list_streams(chain.stream.robot).remove(0);
+        let (status, held, unlogged) = find_unlogged_ranges(status, &BTreeMap::new(), &BTreeMap::new()).unwrap();
+        let before = store.get_stats();
+        let leaves = read_available_leaves(&store, status, held, unlogged).await.unwrap().leaves;
+        let digests = BTreeSet::from_iter(leaves.iter().map(|leaf| leaf.seal_digest));
+        assert!(digests.len() == BRANCH_COUNT as usize + 1 && !digests.contains(&[0; 32]), "{leaves:?}");
+        let read_bytes = store.get_stats().read_bytes - before.read_bytes;
+        assert!(read_bytes <= 4 * before.stored_bytes, "read_bytes={read_bytes}, stored_bytes={}", before.stored_bytes);
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,7 +11,7 @@ use cbb_merkle::{
 use serde::Serialize;
 
 use super::deadline::LATE_WITNESS_NS;
-use super::leaf_checks::{LeafIndex, get_min_receipt, is_seal_logged};
+use super::leaf_checks::{LeafIndex, is_seal_logged, prepare_min_receipt};
 use crate::bundle::log_run::{Run, get_class_code};
 use crate::chain::{Position, find_entry};
 use crate::{Answer, DecodedRobot, EvidenceHeader, Reason, Selection, VerifyError};
@@ -240,8 +240,8 @@ fn agrees_with_first_leaves(robot: &DecodedRobot, run: &Run<'_>, matched: &[&Con
     is_allowed(run.sequences.last, &binds_end)
         && run.iter().all(|loaded| {
             loaded.receipts.iter().all(|receipt| {
-                let sequence = receipt.sequence;
-                is_allowed(sequence, &|leaf| get_min_receipt(robot, loaded, sequence, leaf) <= receipt.received_at)
+                let get_min_receipt = prepare_min_receipt(robot, loaded, receipt.sequence);
+                is_allowed(receipt.sequence, &|leaf| get_min_receipt(leaf) <= receipt.received_at)
             })
         })
 }

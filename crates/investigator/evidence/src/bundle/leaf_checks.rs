@@ -1,6 +1,7 @@
 //! Checks the junction of the chains and the transparency log: that the leaves which the proofs
 //! authenticate commit to the very entries, seals and receipts that the answer depends on.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use cbb_format::{ChainId, Seal, SequenceRange, StreamClass};
@@ -79,18 +80,27 @@ pub(super) fn get_leaf_sequences(leaf: &RangeLeaf) -> SequenceRange {
     SequenceRange::new(leaf.first_sequence, leaf.last_sequence)
 }
 
-/// Returns the earliest receipt that `leaf` allows for the entry at `sequence` of `loaded`.
+/// Returns a function that gives the earliest receipt that a leaf allows for the entry at `sequence` of `loaded`. Each
+/// branch of a fork has leaves over that sequence, and the function finds the entry only once.
 ///
 /// The true receipt lies between the leaf's first and last. An estimated entry has a lower bound
 /// that a receipt before its true time would contradict. Nothing refutes that for any other entry.
-pub(super) fn get_min_receipt(robot: &DecodedRobot, loaded: &LoadedSegment, sequence: u64, leaf: &RangeLeaf) -> i64 {
+pub(super) fn prepare_min_receipt(
+    robot: &DecodedRobot,
+    loaded: &LoadedSegment,
+    sequence: u64,
+) -> impl Fn(&RangeLeaf) -> i64 {
+    let is_estimated = LazyCell::new(move || has_estimated_time(robot, loaded, sequence));
+    move |leaf| if *is_estimated { leaf.first_received_ns } else { leaf.last_received_ns }
+}
+
+fn has_estimated_time(robot: &DecodedRobot, loaded: &LoadedSegment, sequence: u64) -> bool {
     let hash = loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
     let position = find_entry(&robot.branches, &robot.segments, loaded.segment.chain, sequence, hash);
     let Position { branch, index } = position.expect("every entry is in a branch");
     let timeline = &robot.branches[branch].timeline;
-    let is_estimated = timeline.times[index].basis == TimeBasis::Estimated
-        && !timeline.anomalies.iter().any(|anomaly| anomaly.indexes.contains(&index));
-    if is_estimated { leaf.first_received_ns } else { leaf.last_received_ns }
+    timeline.times[index].basis == TimeBasis::Estimated
+        && !timeline.anomalies.iter().any(|anomaly| anomaly.indexes.contains(&index))
 }
 
 /// Finds the leaves that contain a sequence, in logarithmic time.
@@ -290,7 +300,8 @@ fn check_run(
             // A leaf that crosses a fork ends in one branch, and also proves the common entries for the others.
             let owners = || overlapping_runs.iter().filter(|other| other.run.has_segment(segment_index));
             let covering = || owners().flat_map(|owner| owner.find_leaves(receipt.sequence));
-            let is_allowed = |leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf) <= receipt.received_at;
+            let get_min_receipt = prepare_min_receipt(robot, loaded, receipt.sequence);
+            let is_allowed = |leaf| get_min_receipt(leaf) <= receipt.received_at;
             let agreeing: Vec<_> = covering().filter(|range| is_allowed(&range.leaf)).collect();
             if agreeing.is_empty() && covering().next().is_some() {
                 let (sequence, name) = (receipt.sequence, &robot.record.name);

@@ -8,7 +8,7 @@ use cbb_causality::PresenceRecord;
 use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass};
 use cbb_merkle::RangeLeaf;
 
-use super::leaf_checks::{LeafIndex, get_leaf_sequences, get_min_receipt, is_other_seal_logged};
+use super::leaf_checks::{LeafIndex, get_leaf_sequences, is_other_seal_logged, prepare_min_receipt};
 use super::rebatch::slice_segment;
 use crate::bundle::log_run::{Run, get_class_code};
 use crate::coverage::assess_coverage;
@@ -204,10 +204,14 @@ fn raise_receipts(robot: &mut DecodedRobot, leaves: &[RangeLeaf]) -> bool {
         };
         let matched = Vec::from_iter(leaves.iter().filter(is_matched));
         let leaf_index = LeafIndex::new(matched.iter().copied());
-        for (&segment_index, loaded) in stream_runs.iter().flat_map(|run| run.indexes.iter().zip(run.iter())) {
+        // A segment before a fork is in the run of each branch.
+        for segment_index in
+            std::collections::BTreeSet::from_iter(stream_runs.iter().flat_map(|run| run.indexes.iter().copied()))
+        {
+            let loaded = &robot.segments[segment_index];
             for (receipt_index, receipt) in loaded.receipts.iter().enumerate() {
                 let covering = leaf_index.find_leaves(receipt.sequence).map(|index| matched[index]);
-                let time = covering.map(|leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf)).max();
+                let time = covering.map(prepare_min_receipt(robot, loaded, receipt.sequence)).max();
                 if let Some(time) = time.filter(|&time| time > receipt.received_at) {
                     changes.push((segment_index, receipt_index, time));
                 }

@@ -1,6 +1,6 @@
 //! Fetches from a peer the records that this node lacks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -136,13 +136,22 @@ impl RecordFetcher {
             .try_for_each(|_| async { Ok(()) })
             .await?;
         // The peer may have lost a range to damage since it listed it.
-        let is_incomplete = |(key, range): &&Span| !self.node.list_held_sequences(key).covers(*range);
-        if let Some((key, range)) = spans.iter().find(is_incomplete) {
+        let find_incomplete = |spans: &[Span]| {
+            let held = self.node.list_held_sequences(&spans[0].0);
+            spans.iter().copied().find(|(_, range)| !held.covers(*range))
+        };
+        if let Some((key, range)) = spans.chunk_by(|left, right| left.0 == right.0).find_map(find_incomplete) {
             return Err(TransferError::Peer(format!("it no longer holds {range} of chain {}", key.chain)));
         }
         for stream in &inventory.streams {
+            let mut held = None;
             for range in stream.ranges.iter().filter(|range| stream.is_forked || should_compare(&stream.key, range)) {
-                self.fetch_branch(peer, stream.key, range).await?;
+                if !held
+                    .get_or_insert_with(|| BTreeSet::from_iter(self.node.store.get_ranges(&stream.key)))
+                    .contains(range)
+                {
+                    self.fetch_branch(peer, stream.key, range).await?;
+                }
             }
         }
         Ok(())
@@ -156,9 +165,6 @@ impl RecordFetcher {
         key: StreamKey,
         range: &ChainRange,
     ) -> Result<(), TransferError> {
-        if self.node.store.get_ranges(&key).contains(range) {
-            return Ok(());
-        }
         let (first, mut sequence, mut hash) = (range.sequences.first, range.sequences.last, range.last_hash);
         let (mut length, mut fetched_sequence, mut has_expiry) = (INITIAL_SEARCH_LENGTH, None, false);
         loop {

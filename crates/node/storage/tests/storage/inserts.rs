@@ -290,3 +290,36 @@ async fn reordering_between_two_records_is_found_in_either_order_of_arrival() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn each_record_finds_its_own_branch_among_many() {
+    let (store, trunk) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 30));
+    store.insert(vec![trunk.build_record(0, 9)], Priority::Bulk).await.unwrap();
+    let forks = Vec::from_iter((0..12).map(|variant| {
+        let mut chain = trunk.clone();
+        chain.variant = variant;
+        chain.fork_at(10)
+    }));
+    // The records of each branch end inside those of others, of which some are in memory and some in files.
+    for (index, fork) in (0..).zip(&forks) {
+        let ranges = [(10, 11 + index), (12 + index, 25 + index % 3)];
+        for (first, last) in ranges {
+            store.insert(vec![fork.build_record(first, last)], Priority::Live).await.unwrap();
+        }
+        if index == 6 {
+            store.flush().await.unwrap();
+        }
+    }
+    assert_eq!(store.get_ranges(&trunk.stream).len(), forks.len());
+    for fork in &forks {
+        for sequence in [10, 15, 24] {
+            assert!(store.contains(&trunk.stream, sequence, &fork.entries[sequence as usize].hash).await.unwrap());
+        }
+        assert!(!store.contains(&trunk.stream, 15, &fork.entries[16].hash).await.unwrap());
+        let outcomes = store.insert(vec![fork.build_record(13, 17)], Priority::Live).await.unwrap();
+        assert_eq!(outcomes, [InsertOutcome::Duplicate]);
+        store.insert(vec![fork.build_record(20, 29)], Priority::Live).await.unwrap();
+    }
+    let ranges = store.get_ranges(&trunk.stream);
+    assert!(ranges.len() == forks.len() && ranges.iter().all(|range| range.sequences.last == 29), "{ranges:?}");
+}
