@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use cbb_format::system::ChainHead;
 use cbb_format::{Hash, SequenceRange, SequenceSet, StreamKey, Summary, Timestamp};
 
-use crate::branching::{get_end_hash, read_held_hash};
+use crate::branch_hashes::get_end_hash;
+use crate::branching::read_held_hash;
 use crate::{Store, StoreError};
 
 /// How a search for ancestors treats a branch on which retention has deleted the hash at the head's sequence.

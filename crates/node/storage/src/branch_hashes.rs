@@ -2,19 +2,42 @@
 
 use std::collections::BTreeMap;
 
-use cbb_format::{Hash, RecordMetadata, SequenceRange, StoredRecord, StreamKey};
+use cbb_format::{ChainRange, DecodedSegment, Hash, RecordMetadata, Segment, SequenceRange, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
 
-use crate::branching::{Agreement, InteriorComparisons, compute_hashes, decode_hashes, get_end_hash};
-use crate::ranges::{Branch, StreamRanges};
+use crate::StoreError;
+use crate::ranges::Branch;
 use crate::reader::Reader;
 use crate::search::{Node, Search};
-use crate::streams::Stream;
 
 /// With fewer branches than this, each is read by itself.
 pub(crate) const MIN_BATCHED_BRANCHES: usize = 3;
 /// The blocks whose records are in memory at once.
 const BLOCKS_PER_READ: usize = 32;
+
+/// Returns the hash of `sequence` if it is at either end of `range`.
+pub(crate) fn get_end_hash(range: &ChainRange, sequence: u64) -> Option<Hash> {
+    if sequence == range.sequences.last {
+        Some(range.last_hash)
+    } else {
+        (sequence + 1 == range.sequences.first).then_some(range.previous_hash)
+    }
+}
+
+/// As [`compute_hashes`](crate::branching::compute_hashes), on the caller's thread.
+pub(crate) fn decode_hashes(record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
+    let (bytes, range) = (record.segment.clone(), record.get_summary().range);
+    let previous = range.sequences.first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
+    if record.is_tombstone() {
+        return Ok(previous.into_iter().chain([(range.sequences.last, range.last_hash)]).collect());
+    }
+    let mut decoded = DecodedSegment::default();
+    Segment::parse(bytes).and_then(|segment| decoded.decode(&segment)).map_err(|error| StoreError::Corrupt {
+        reason: format!("the segment with sequences {}: {error}", range.sequences),
+    })?;
+    let entries = (range.sequences.first..).zip(decoded.get_hashes().iter().copied());
+    Ok(previous.into_iter().chain(entries).collect())
+}
 
 /// Returns the hash of the entry at `sequence` on each branch that has it in a readable hot block. For the other branches,
 /// [`read_held_hash`](crate::branching::read_held_hash) reads the archive, handles damage and recognizes expiry.
@@ -51,28 +74,4 @@ pub(crate) async fn read_branch_hashes(reader: &Reader, stream: &StreamKey, sequ
         hashes.extend(reader.disk.platform.run_blocking(WorkClass::Repair, find_hashes).await);
     }
     hashes
-}
-
-/// Returns those comparisons of `record` with the branches of its stream that [`read_branch_hashes`] decides.
-pub(crate) async fn compare_with_branches(reader: &Reader, record: &StoredRecord) -> InteriorComparisons {
-    let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
-    let has_many_branches = |held: &StreamRanges| held.get_layers().len() >= MIN_BATCHED_BRANCHES;
-    let copy_ranges = |_, held: &mut Stream| has_many_branches(&held.accepted).then(|| held.accepted.clone());
-    let Some(held) = reader.tables.streams.update_stream(&stream, copy_ranges) else {
-        return InteriorComparisons::default();
-    };
-    let own_hashes = compute_hashes(reader, record).await.unwrap_or_default();
-    let last_hashes = read_branch_hashes(reader, &stream, sequences.last).await;
-    let mut comparisons = InteriorComparisons::default();
-    for (layer, list) in held.get_layers() {
-        for other in list.get_touching(sequences) {
-            // An entry that does not end `other` is the last one of `record`.
-            let sequence = other.sequences.last.min(sequences.last);
-            let held_hash = get_end_hash(other, sequence).or_else(|| last_hashes.get(&layer.branch).copied());
-            if let Some((own_hash, held_hash)) = own_hashes.get(&sequence).zip(held_hash) {
-                comparisons.insert((layer.branch, sequence), Agreement::from_hashes(*own_hash, held_hash));
-            }
-        }
-    }
-    comparisons
 }

@@ -6,13 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use cbb_format::{
-    ChainRange, DecodedSegment, Hash, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Timestamp,
-};
+use cbb_format::{ChainRange, Hash, SequenceRange, StoredRecord, StreamKey, Summary, Timestamp};
 use cbb_platform::WorkClass;
 
 use crate::StoreError;
-use crate::branch_hashes::compare_with_branches;
+use crate::branch_hashes::{MIN_BATCHED_BRANCHES, decode_hashes, get_end_hash, read_branch_hashes};
 use crate::clock_order::find_disjoint_fork;
 use crate::fork::Fork;
 use crate::index::Entry;
@@ -103,15 +101,6 @@ pub(crate) struct Decision {
     pub conflict: Option<Branch>,
 }
 
-/// Returns the hash of `sequence` if it is at either end of `range`.
-pub(crate) fn get_end_hash(range: &ChainRange, sequence: u64) -> Option<Hash> {
-    if sequence == range.sequences.last {
-        Some(range.last_hash)
-    } else {
-        (sequence + 1 == range.sequences.first).then_some(range.previous_hash)
-    }
-}
-
 /// Assigns the record with `range` to a branch of `held`, whose layers are all original.
 pub(crate) fn choose_branch(
     held: &StreamRanges,
@@ -159,21 +148,6 @@ pub(crate) async fn compute_hashes(reader: &Reader, record: &StoredRecord) -> Re
     }
     let record = record.clone();
     reader.disk.platform.run_blocking(WorkClass::Repair, move || decode_hashes(&record)).await
-}
-
-/// As [`compute_hashes`], on the caller's thread.
-pub(crate) fn decode_hashes(record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
-    let (bytes, range) = (record.segment.clone(), record.get_summary().range);
-    let previous = range.sequences.first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
-    if record.is_tombstone() {
-        return Ok(previous.into_iter().chain([(range.sequences.last, range.last_hash)]).collect());
-    }
-    let mut decoded = DecodedSegment::default();
-    Segment::parse(bytes).and_then(|segment| decoded.decode(&segment)).map_err(|error| StoreError::Corrupt {
-        reason: format!("the segment with sequences {}: {error}", range.sequences),
-    })?;
-    let entries = (range.sequences.first..).zip(decoded.get_hashes().iter().copied());
-    Ok(previous.into_iter().chain(entries).collect())
 }
 
 /// Returns the record of `branch` that has `sequence`, and a tombstone only if there is no other.
@@ -302,6 +276,30 @@ async fn compare_interior(
     reader.tables.wait_for_queued_records().await?;
     let held = ignore_damage(read_held_record(reader, stream, branch, sequence).await)?;
     Ok(held.and_then(|held| compare_expired(&held, record)))
+}
+
+/// Returns those comparisons of `record` with the branches of its stream that [`read_branch_hashes`] decides.
+async fn compare_with_branches(reader: &Reader, record: &StoredRecord) -> InteriorComparisons {
+    let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
+    let has_many_branches = |held: &StreamRanges| held.get_layers().len() >= MIN_BATCHED_BRANCHES;
+    let copy_ranges = |_, held: &mut Stream| has_many_branches(&held.accepted).then(|| held.accepted.clone());
+    let Some(held) = reader.tables.streams.update_stream(&stream, copy_ranges) else {
+        return InteriorComparisons::default();
+    };
+    let own_hashes = compute_hashes(reader, record).await.unwrap_or_default();
+    let last_hashes = read_branch_hashes(reader, &stream, sequences.last).await;
+    let mut comparisons = InteriorComparisons::default();
+    for (layer, list) in held.get_layers() {
+        for other in list.get_touching(sequences) {
+            // An entry that does not end `other` is the last one of `record`.
+            let sequence = other.sequences.last.min(sequences.last);
+            let held_hash = get_end_hash(other, sequence).or_else(|| last_hashes.get(&layer.branch).copied());
+            if let Some((own_hash, held_hash)) = own_hashes.get(&sequence).zip(held_hash) {
+                comparisons.insert((layer.branch, sequence), Agreement::from_hashes(*own_hash, held_hash));
+            }
+        }
+    }
+    comparisons
 }
 
 /// Whether `inner` ends with an entry of `outer` or with its predecessor, or has expired with it.

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags};
 
 use super::ImportBatch;
-use crate::branching::{Agreement, InteriorComparisons, choose_branch, compare_expired, compute_hashes, get_end_hash};
+use crate::branch_hashes::get_end_hash;
+use crate::branching::{Agreement, InteriorComparisons, choose_branch, compare_expired, compute_hashes};
 use crate::extents::object::{Extent, ExtentId};
 use crate::extents::tier::ColdError;
 use crate::index::Entry;
