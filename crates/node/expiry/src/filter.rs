@@ -1,8 +1,8 @@
 //! Enforces the expiry set on records that are about to be served.
 
 use cbb_format::{
-    DecodedSegment, Entry, FormatError, Hash, Payload, Segment, SequenceRange, StoredRecord, StreamClass, Summary,
-    SummaryFlags, slice_segment,
+    DecodedSegment, Entry, FormatError, Hash, Header, Payload, Segment, SequenceRange, StoredRecord, StreamClass,
+    Summary, SummaryFlags, slice_segment,
 };
 
 use crate::{ChainExpiry, ExpirySet, TypeSelection, Verdict, redact_payload, rewrite_payloads};
@@ -29,11 +29,30 @@ impl ExpirySet {
                 continue;
             }
             let expiry = self.get_chain(&record.get_summary().stream.chain);
-            let (tombstone, remainder) = omit_revoked_copy(expiry, record, digest_secret)?;
+            let (tombstone, remainder) = omit_revoked_copy(expiry, record, digest_secret, Verdict::Withheld, |_| true)?;
             output.extend(tombstone);
             output.extend(
                 remainder.map(|remainder| redact_record(expiry, remainder, digest_secret, &mut decoded)).transpose()?,
             );
+        }
+        Ok(output)
+    }
+
+    /// Returns `records` without those entries of a revoked key that satisfy `can_be_copy`, and for which every rule has
+    /// expired by their own receipts. [`Self::filter_records`] has omitted them until then. It blocks.
+    pub fn omit_expired_copies(
+        &self,
+        records: Vec<StoredRecord>,
+        digest_secret: u64,
+        can_be_copy: impl Fn(&Header) -> bool,
+    ) -> Result<Vec<StoredRecord>, FormatError> {
+        let mut output = Vec::with_capacity(records.len());
+        for record in records {
+            let expiry = self.get_chain(&record.get_summary().stream.chain);
+            let can_be_copy = |header: &Header| !header.flags.retained && can_be_copy(header);
+            let (tombstone, remainder) =
+                omit_revoked_copy(expiry, record, digest_secret, Verdict::Expired, can_be_copy)?;
+            output.extend(tombstone.into_iter().chain(remainder));
         }
         Ok(output)
     }
@@ -90,21 +109,27 @@ fn redact_record(
 
 /// Splits `record` into a tombstone for its first entries and a record of the others, if those first entries repeat
 /// deleted ones under a revoked key. Their headers would mark events from before the revocation as later than it.
+/// Such an entry has `verdict`, and satisfies `can_be_copy`.
 fn omit_revoked_copy(
     expiry: &ChainExpiry,
     record: StoredRecord,
     digest_secret: u64,
+    verdict: Verdict,
+    can_be_copy: impl Fn(&Header) -> bool,
 ) -> Result<(Option<StoredRecord>, Option<StoredRecord>), FormatError> {
     let summary = record.get_summary();
     let class = summary.stream.class;
-    if class != StreamClass::AfterRevocation || expiry.judge_start(summary, TypeSelection::is_all) != Verdict::Withheld
+    if class != StreamClass::AfterRevocation
+        || record.is_tombstone()
+        || expiry.judge_start(summary, TypeSelection::is_all) != verdict
     {
         return Ok((None, Some(record)));
     }
     let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
     decoded.decode(&segment)?;
-    let is_copy =
-        |entry: &Entry<'_>| expiry.judge_header(&entry.header, class, summary.received_at) == Verdict::Withheld;
+    let is_copy = |entry: &Entry<'_>| {
+        expiry.judge_header(&entry.header, class, summary.received_at) == verdict && can_be_copy(&entry.header)
+    };
     let copy_count = decoded.iter_entries().take_while(is_copy).count();
     let Some(last_index) = copy_count.checked_sub(1) else { return Ok((None, Some(record))) };
     let mut omitted = summary.clone();

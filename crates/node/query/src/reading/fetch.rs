@@ -10,7 +10,8 @@ use cbb_control_state::{QUORUM_SIZE, Robot};
 use cbb_evidence::{DefectRecord, EvidenceError, EvidenceSegment, PrecedingRange};
 use cbb_expiry::ExpirySet;
 use cbb_format::{
-    ChainRange, Hash, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags,
+    ChainRange, Hash, NodeId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
+    SummaryFlags,
 };
 use cbb_platform::{Platform, WorkClass};
 use cbb_replica::Replica;
@@ -163,7 +164,7 @@ impl Fetcher {
                 // A repair writes the records with their withheld payloads.
                 let unconfirmed = page.records.iter().filter(|record| !is_on_quorum(record));
                 unconfirmed_records.extend(unconfirmed.map(|record| (sender, record.clone())));
-                let records = self.filter_records(page.records, &replica_range.replica_nodes).await?;
+                let records = self.filter_records(plan, page.records, &replica_range.replica_nodes).await?;
                 revoked.extend(list_revocation_defects(&self.shards, plan, &records, &mut preceding_ranges).await?);
                 tombstones.extend(records.iter().filter(|record| record.is_tombstone()).cloned());
                 for record in records.iter().filter(|record| !record.is_tombstone()) {
@@ -301,6 +302,7 @@ impl Fetcher {
     /// Returns `records`, which one of `replica_nodes` has served, without their expired payloads.
     async fn filter_records(
         &self,
+        plan: &RobotPlan,
         mut records: Vec<StoredRecord>,
         replica_nodes: &[NodeId],
     ) -> Result<Vec<StoredRecord>, QueryError> {
@@ -325,11 +327,19 @@ impl Fetcher {
             return Ok(records);
         }
         let (expiry_set, digest_secret) = (self.expiry_set.clone(), self.digest_secret);
+        let (stream, revocations) = (records[0].get_summary().stream, plan.robot.keys.iter());
+        let revoked_at = revocations.filter_map(|key| Some(key.revocation.as_ref()?.time)).max();
+        let mut sealed = plan.inventories.iter().filter(|_| stream.class == StreamClass::AfterRevocation);
+        let sealed = sealed.find(|inventory| (inventory.chain, inventory.class) == (stream.chain, StreamClass::Sealed));
+        let originals = sealed.map(|inventory| inventory.held.clone()).zip(revoked_at);
         let filter = move || {
-            Ok((
-                expiry_set.list_expired_deferred_digests(&records)?,
-                expiry_set.filter_records(records, digest_secret)?,
-            ))
+            let digests = expiry_set.list_expired_deferred_digests(&records)?;
+            if let Some((sequences, revoked_at)) = originals {
+                let can_be_copy =
+                    |header: &cbb_format::Header| sequences.contains(header.sequence) && header.wall_time <= revoked_at;
+                records = expiry_set.omit_expired_copies(records, digest_secret, can_be_copy)?;
+            }
+            Ok((digests, expiry_set.filter_records(records, digest_secret)?))
         };
         let (digests, records) = self.platform.run_blocking(WorkClass::Query, filter).await.map_err(describe_error)?;
         self.expired_digests.write().extend(digests);

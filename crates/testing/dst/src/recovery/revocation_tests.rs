@@ -48,8 +48,7 @@ fn export_marks_the_events_that_it_reads_to_complete_a_leaf() {
 
 /// A revoked robot sends deleted entries again, and queries run while that copy expires too.
 #[test]
-#[should_panic(expected = "is marked, and was saved before it")]
-fn known_issue_expired_copy_of_a_deleted_event_is_not_marked() {
+fn expired_copy_of_a_deleted_event_is_not_marked() {
     let schedule = async |simulation: &mut Simulation| {
         let mut driver = Driver::new(simulation, false);
         (driver.load.fault_probability, driver.load.question_probability) = (0.0, 0.0);
