@@ -129,3 +129,37 @@ A value that no command has changed since the upgrade has no stamp. If two such 
 Released holds and shorter rules have no stamps, on purpose. An operator who finds a hold in force after a rollback does not repeat it, so a
 merged release could delete what that operator relies on. A merged removal does not change the node's status at once: with three nodes, a
 draining one would stop every enrolment, and a removed one would take a copy of each shard with it.
+
+## The order of the disks
+
+**Problem.** Two disks of one history gave different results in the two orders, if only one of them had expired what a later hold needs. One order
+[skipped a payload](../bugs/recovery/import-skipped-a-held-payload.md), or [revived its neighbours](../bugs/recovery/import-revived-the-neighbours-of-a-held-entry.md).
+Only the chosen options were built.
+
+| A payload of a stored entry | Why not, or why |
+|---|---|
+| Save no redacted record that a hold can need | Its header would be missing if no other disk comes |
+| Store the whole record beside the redacted one | An extent hides a hot block of its branch, and a second branch is a fork. Each read would have to choose between two records with one hash |
+| Save it as a deferred payload | Every route and both verifiers look for one only behind the signed flag `deferred` |
+| Let a pass write the record again (chosen) | Reads do not change, and it works in each tier. Anti-entropy compares hashes, so the import itself must reach each replica |
+
+| An expiry while a hold lacks entries | Why not, or why |
+|---|---|
+| Drop it | The earlier design. It serves what has expired or was erased |
+| Commit it | It deletes the causes of events that the next disk returns |
+| Keep it deferred, as for a robot that has not uploaded | `cbb status` would have a problem that no operator can end |
+| Keep it deferred, and mark it as evaluated (chosen) | The mark is a time that no hold has among the known holds, so the stored format stays. An earlier release treats it as an ordinary deferral |
+
+## What no disk shows
+
+**A whole machine's image beside a lost replica (K76).** A, B and C are the replicas, and C is down from the time T. In the first execution, A and B acknowledge an event, B is
+lost, and the machine of A returns to an image from T. In the second, A stops at T, nothing is acknowledged, B is lost, and A starts again. A and C then have the same bytes in both, and the
+robot is offline. A generation in the control state or on a peer does not help, because only B saw A run. Awaiting B's disk in both executions would end each power loss that
+one node does not survive with a false `recorder_loss` for every offline robot.
+
+**Two replicas that missed a lost history (K119).** The other nodes are rolled back to T, and the operator imports a disk of A whose state is from T. In the first execution A was off from T on,
+and that is its last disk. In the second, A and B were cut off and acknowledged events, and the disk is the image to which A was rolled back. The control state does not record which nodes ran, so the
+imported states are equal too. The import therefore waits in both, until each robot has connected or the operator abandons it.
+
+Trusting each disk that an operator names was the candidate. It needs the version at which the histories parted, to refuse a copy of the rolled-back directory. It must also remember a disk that
+precedes the first one of that history. The pending import stores neither, so that needs a new version of the control state.

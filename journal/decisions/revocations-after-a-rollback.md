@@ -27,3 +27,11 @@ If the lost history has replaced or removed the key of every member, none is ref
 Without an archive, or while it is unreachable, the cluster cannot tell a revoked administrator's token from the valid one. It can then read events
 and change the registry, and without an archive it can take a backup. Requiring a node's key for that backup was considered, and gains nothing while the
 same token can accept the gap. The tokens that it creates end with the import, and the audit log has its other acts.
+
+**Two executions (K75).** Every node is stopped and copied at the time T. In the first execution the nodes start, a token is revoked, and every machine returns to its copy. In the second they only start later.
+Without an archive or a witness, and until a robot that saw the revocation connects, each disk and each request is the same in both. The token must work in the second, since it can be the only administrator's.
+The generation beside each identity file does show a rollback of only the data directories, but not which token was revoked.
+
+**Two executions (K88).** A backup is a copy of the control state, which each node's disk has too. In the first execution, an operator restores from a backup that precedes a node's removal, and needs the archive's
+later copies for the revocations and holds since then. In the second, the holder of the removed disk builds the same backup from it. Both present the same key, so a rotation that stops the second also stops the first.
+A fix needs a key that backups have and nodes lack, which is a new format of the backup and of the archived copies. Until then, replacing the archive's credentials keeps those copies from that holder.

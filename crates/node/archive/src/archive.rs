@@ -21,6 +21,7 @@ use crate::import::Importer;
 use crate::local_node::LocalNode;
 use crate::loss_detection::LossDetector;
 use crate::losses::LossReporter;
+use crate::missing_payloads::{PayloadCopies, find_missing_payloads};
 use crate::objects::Objects;
 use crate::options::ArchiveOptions;
 use crate::orphans::UploadMarkers;
@@ -245,6 +246,37 @@ impl Archive {
             .expiry_decider
             .find_held_records(plan, &streams, &[SequenceRange::ALL].into_iter().collect())
             .await
+    }
+
+    /// Searches one page of `sequences` for entries that lack an unexpired payload. Also returns the start of the next page.
+    pub async fn find_missing_payloads(
+        &self,
+        stream: &cbb_format::StreamKey,
+        sequences: SequenceRange,
+    ) -> Result<(cbb_format::SequenceSet, Option<u64>), ArchiveError> {
+        let (missing, next_sequence) = find_missing_payloads(&self.components.node, stream, sequences).await?;
+        Ok((missing.iter().map(|&(sequence, _)| SequenceRange::new(sequence, sequence)).collect(), next_sequence))
+    }
+
+    /// Puts back the missing payloads of `stream` that `records` have. Returns whether none of those is missing afterwards.
+    /// In a shared archive only the primary writes them.
+    pub async fn restore_payloads(
+        &self,
+        stream: cbb_format::StreamKey,
+        records: Vec<cbb_format::StoredRecord>,
+    ) -> Result<bool, ArchiveError> {
+        let Components { node, runner, importer, .. } = &*self.components;
+        let collect = move || PayloadCopies::new(stream, &records);
+        let copies = node.platform.run_blocking(cbb_platform::WorkClass::Repair, collect).await;
+        let mut copies = copies.map_err(|error| cbb_storage::StoreError::Corrupt { reason: error.to_string() })?;
+        importer.import_entries(&[]).await?;
+        copies.retain_missing(node).await?;
+        if !copies.list_sequences().is_empty() {
+            let pass = Pass { payload_copies: Some(Arc::new(copies.clone())), ..Pass::default() };
+            node.cancel_if_stalled(runner.run_pass(pass, |_| ())).await?;
+            copies.retain_missing(node).await?;
+        }
+        Ok(copies.list_sequences().is_empty())
     }
 
     /// Returns the robots with a withheld payload that the log could not decide in the latest retention pass.

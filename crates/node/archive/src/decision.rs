@@ -287,7 +287,9 @@ impl ExpiryDecider {
         }
         decision.held_entry_count += held_count;
         for status in streams {
-            for ranges in self.seed_finder.list_seeds(&status.key, &committed, decision.set.get_chain(&chain)).await? {
+            let (all, decided) = (SequenceSet::from_iter([SequenceRange::ALL]), decision.set.get_chain(&chain));
+            let find_held = self.find_held_records(plan, streams, &all);
+            for ranges in self.seed_finder.list_seeds(&status.key, &committed, decided, Box::pin(find_held)).await? {
                 decision.add_change(ExpiryChange::Expire { chain, ranges, has_branches });
             }
         }
@@ -301,7 +303,7 @@ impl ExpiryDecider {
         for status in streams.iter().filter(|_| has_branches && decided != committed) {
             let mut blocks = self.withheld_checker.list_withheld_blocks(&status.key, decided.clone()).await?;
             blocks.retain(|block| !committed.may_withhold(block));
-            let release = self.find_stored_branches(status, streams, blocks).await?;
+            let release = self.find_stored_branches(status, streams, blocks, &committed).await?;
             decision.add_change(ExpiryChange::Release { chain, release });
         }
         Ok(())
@@ -446,12 +448,14 @@ impl ExpiryDecider {
     }
 
     /// Returns the release of those entries of `blocks` that are no copies. The `blocks` of the stream with `status` were
-    /// stored before their sequences expired, so hashes can still compare them with the chain's `streams`.
+    /// stored before `committed` had their sequences, so hashes can compare them with the chain's `streams`, except with
+    /// its tombstones.
     async fn find_stored_branches(
         &self,
         status: &StreamStatus,
         streams: &[StreamStatus],
         blocks: Vec<Summary>,
+        committed: &ChainExpiry,
     ) -> Result<Release, ArchiveError> {
         let (class, sequences) = (status.key.class, SequenceSet::default());
         let mut release = Release { class, sequences, received_until: Timestamp::MIN };
@@ -466,12 +470,36 @@ impl ExpiryDecider {
                 }
             }
             if is_other_branch && released.first <= released.last {
-                release.sequences.insert(released);
+                let mut released = SequenceSet::from_iter([released]);
+                if !committed.is_released(block.range.sequences, class, block.received_at) {
+                    released = released.subtract(&self.list_uncompared_sequences(&block, streams).await?);
+                }
+                if released.is_empty() {
+                    continue;
+                }
+                released.get_ranges().iter().for_each(|range| release.sequences.insert(*range));
                 let receipt = Some(block.received_at).filter(|time| *time != Timestamp::MAX);
                 release.received_until = release.received_until.max(receipt.unwrap_or(Timestamp::MIN));
             }
         }
         Ok(release)
+    }
+
+    /// Returns the sequences of the tombstones in `streams` whose entries `block` can repeat. Only the log decides about those.
+    async fn list_uncompared_sequences(
+        &self,
+        block: &Summary,
+        streams: &[StreamStatus],
+    ) -> Result<SequenceSet, ArchiveError> {
+        let is_expired = |summary: &Summary| summary.flags.intersects(cbb_format::SummaryFlags::EXPIRED);
+        let mut sequences = SequenceSet::default();
+        for status in streams.iter().filter(|status| status.key.class != StreamClass::Payloads) {
+            let tombstones = self.node.store.find_blocks(&status.key, block.range.sequences, is_expired).await?;
+            for tombstone in tombstones.iter().filter(|other| ClockBound::from_summary(other).contains(&block.first)) {
+                sequences.insert(tombstone.range.sequences);
+            }
+        }
+        Ok(sequences)
     }
 
     /// Returns the sequence after the last entry of `block` that the stream `other`, which holds `held`, has too.

@@ -14,7 +14,7 @@
 //! | `repair`, `identity` | Parity and repairs of single objects, and the archive's id |
 //! | `catalog`, `orphans`, `catalog_repair` | Catalogue entries, upload markers, and their comparison with the objects |
 //! | `loss_detection`, `import`, `garbage` | Which extents the index has, and which objects nothing refers to |
-//! | `holds`, `withheld`, `seeds`, `proof_sequences` | What retention must keep |
+//! | `holds`, `withheld`, `seeds`, `proof_sequences`, `missing_payloads` | What retention must keep, and what an import returns of that |
 //! | `pass_planner`, `unit_reader`, `decision`, `writer` | A pass over one shard |
 //! | `partial_losses`, `losses`, `scrub` | Verification, and giving up what is destroyed |
 //! | `pass_executor`, `full_store`, `pass_runner` | A pass over all shards |
@@ -42,6 +42,7 @@ mod import;
 mod local_node;
 mod loss_detection;
 mod losses;
+mod missing_payloads;
 mod objects;
 mod options;
 mod orphans;

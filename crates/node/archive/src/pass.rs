@@ -8,6 +8,7 @@ use cbb_format::{ChainRange, SequenceRange, SequenceSet, StoredRecord, StreamKey
 use cbb_storage::cold::Extent;
 
 use crate::catalog::ExtentId;
+use crate::missing_payloads::PayloadCopies;
 use crate::retention::{ProvenCopy, StreamPlan};
 use crate::{ExpiryCounts, RetentionPlan};
 
@@ -27,6 +28,8 @@ pub(crate) struct Pass {
     pub selected_objects: Option<BTreeSet<u64>>,
     /// In place of all that, copies these entries of one extent.
     pub copied: Option<(Extent, SequenceSet)>,
+    /// In place of all that, rewrites the records that lack these payloads.
+    pub payload_copies: Option<Arc<PayloadCopies>>,
 }
 
 /// The extents that a pass copies, because only a whole object can be deleted.

@@ -234,6 +234,12 @@ impl PassPlanner {
         pass: &Pass,
         rewrites: &Rewrites,
     ) -> Result<Vec<Unit>, ArchiveError> {
+        if let Some(copies) = &pass.payload_copies {
+            return match copies.stream == stream && self.node.writes_shard(shard) {
+                true => self.list_overlapping_units(stream, copies.list_sequences(), rewrites.min_generation).await,
+                false => Ok(Vec::new()),
+            };
+        }
         match &pass.copied {
             Some((extent, _)) if extent.summary.stream != stream => Ok(Vec::new()),
             Some((extent, sequences)) => {
@@ -248,6 +254,24 @@ impl PassPlanner {
             }
             None => self.list_leftover_units(stream, pass, rewrites).await,
         }
+    }
+
+    /// Returns the units of the extents and hot ranges that overlap `sequences`.
+    async fn list_overlapping_units(
+        &self,
+        stream: StreamKey,
+        sequences: SequenceSet,
+        min_generation: u32,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let rewrites =
+            Rewrites { remainders: [(stream, sequences.clone())].into(), min_generation, ..Default::default() };
+        let mut units = self.list_cold_units(stream, None, &rewrites).await?;
+        for (branch, range) in self.node.store.list_hot_ranges(&stream, Timestamp::MAX).await? {
+            let parts = self.split_hot_range(stream, branch, range).await?.into_iter();
+            let parts = parts.filter(|part| sequences.overlaps(*part));
+            units.extend(parts.map(|part| Unit::new(stream, branch, part, min_generation)));
+        }
+        Ok(units)
     }
 
     async fn list_due_units(

@@ -168,7 +168,7 @@ fn encode_payload_policy(expiry: &ChainExpiry, summary: &Summary, received_at: T
 }
 
 /// Returns the bits of `policy_tag` that [`StreamPlan::compute_tag`] has given.
-fn get_applied_tag(policy_tag: u64) -> u64 {
+pub(crate) fn get_applied_tag(policy_tag: u64) -> u64 {
     (policy_tag % (1 << DATE_SHIFT)) & !CONCEALED_SEEDS_TAG
 }
 

@@ -11,11 +11,12 @@ use cbb_format::{
 };
 use cbb_platform::WorkClass;
 use cbb_storage::StoreError;
+use cbb_storage::cold::Extent;
 
 use crate::ArchiveError;
 use crate::local_node::LocalNode;
 use crate::receipts::get_receipt;
-use crate::retention::has_payload_tag;
+use crate::retention::{get_applied_tag, has_payload_tag};
 
 const PAGE_BYTES: usize = 4 << 20;
 
@@ -90,11 +91,14 @@ impl SeedFinder {
     /// Returns the ranges that the extents of `stream` show to have expired. `committed` is the chain's part of the
     /// expiry set before this pass, and `decided` also has what the present rules add. While the rules are those of
     /// the earlier passes, the extents' tags agree with `decided`, and nothing is read.
+    ///
+    /// `find_held` yields the sequences that holds keep. It runs only if an import has brought redacted records.
     pub async fn list_seeds(
         &self,
         stream: &StreamKey,
         committed: &ChainExpiry,
         decided: &ChainExpiry,
+        find_held: impl Future<Output = Result<SequenceSet, ArchiveError>>,
     ) -> Result<Vec<ExpiredRanges>, ArchiveError> {
         let (mut seeds, mut known) = (SeedTable::default(), committed.list_sequences());
         let erased = committed.get_erased_ranges().iter().flat_map(|ranges| ranges.sequences.get_ranges());
@@ -104,6 +108,10 @@ impl SeedFinder {
         extents.retain(|(_, extent)| {
             extent.summary.flags.intersects(flags) && !known.overlaps(extent.summary.range.sequences)
         });
+        // No pass of this cluster has redacted those, and another disk can still return what a hold keeps of them.
+        let is_imported = |extent: &Extent| get_applied_tag(extent.policy_tag) == 0;
+        let has_import = extents.iter().any(|(_, extent)| is_imported(extent));
+        let held = if has_import { find_held.await? } else { SequenceSet::default() };
         for (branch, extent) in extents {
             let (sequences, receipt) =
                 (extent.summary.range.sequences, get_receipt(&extent.summary, extent.policy_tag));
@@ -113,7 +121,10 @@ impl SeedFinder {
                 continue;
             }
             match self.inspect_extent(stream, branch, sequences).await {
-                Ok(records) => seeds.add_extent(&records, receipt),
+                Ok(mut records) => {
+                    records.retain(|record| !is_imported(&extent) || !held.overlaps(record.summary.range.sequences));
+                    seeds.add_extent(&records, receipt);
+                }
                 Err(StoreError::Corrupt { reason }) => {
                     tracing::warn!(?stream, %sequences, reason, "cannot read which entries of an extent have expired");
                 }

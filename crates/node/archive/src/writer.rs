@@ -122,8 +122,13 @@ impl ObjectWriter {
         add_progress: &(dyn Fn(PassReport) + Sync),
     ) -> Result<(), ArchiveError> {
         let (codec, is_dry_run) = (self.node.codec, pass.is_dry_run);
+        let payload_copies = pass.payload_copies.clone();
         let encode = move |mut page: Page| {
             let mut records = std::mem::take(&mut page.records);
+            if let Some(copies) = &payload_copies {
+                let result = copies.fill_records(&mut records, codec.digest_secret);
+                result.map_err(|error| cbb_storage::StoreError::Corrupt { reason: error.to_string() })?;
+            }
             let (unit, mut latest_receipt) = (&page.unit, None);
             let run_ends = count_run_ends(records.iter().map(|record| record.get_summary().range));
             if let Some(plan) = &unit.plan {
@@ -151,7 +156,10 @@ impl ObjectWriter {
         };
         let rewrites = self.planner.plan_rewrites(shard, pass).await?;
         let mut pages = (self.unit_reader.read_pages(shard, pass, &rewrites))
-            .map_ok(|page| self.node.platform.run_blocking(WorkClass::Background, move || encode(page)))
+            .map_ok(|page| {
+                let encode = encode.clone();
+                self.node.platform.run_blocking(WorkClass::Background, move || encode(page))
+            })
             .try_buffered(MAX_CONCURRENT_JOBS.min(self.node.platform.executor.get_parallelism()))
             .boxed();
         let mut writer = ShardWriter {

@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 /// The creation times of some holds. A hold keeps its time when an import renames or copies it.
 pub type HoldTimes = BTreeSet<i64>;
 
+/// No hold has this time. Among [`HoldTimes`] it marks the changes for which the holds have been evaluated, and lack
+/// entries that may never return. Those changes stay deferred until the entries return or the holds are released.
+pub const MISSING_ENTRIES_MARKER: i64 = i64::MIN;
+
 /// The deferred changes of the expiry set, by their chain and the holds that their history knew.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeferredExpiries(
@@ -29,6 +33,11 @@ impl DeferredExpiries {
     /// Whether no change waits.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Whether a change waits for something else than [missing entries](MISSING_ENTRIES_MARKER).
+    pub fn has_pending_changes(&self) -> bool {
+        self.0.keys().any(|known_holds| !known_holds.contains(&MISSING_ENTRIES_MARKER))
     }
 
     /// Whether `other` is a clone of this table that has not been changed since.

@@ -63,7 +63,7 @@ pub use command::imported_logs::{ImportedLog, ImportedLogs, LogChainLocation};
 pub use command::imports::*;
 pub use command::transparency::*;
 pub use command::{Command, Outcome};
-pub use deferred_expiries::{DeferredExpiries, HoldTimes};
+pub use deferred_expiries::{DeferredExpiries, HoldTimes, MISSING_ENTRIES_MARKER};
 pub use earlier_versions::{TruncatedState, Version1State, Version2State, Version3State};
 pub use erasures::{Erasure, ErasureEvaluation, Erasures, PurgeRequest};
 pub use error::CommandError;

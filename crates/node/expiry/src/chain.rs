@@ -138,7 +138,7 @@ impl ChainExpiry {
 
     /// A release of any class keeps the deferred payloads at its sequences, because they can be those of a released fork.
     /// Such a payload is served only with an unexpired entry; see [`crate::ExpirySet::list_expired_deferred_digests`].
-    fn is_released(&self, sequences: SequenceRange, class: StreamClass, received_at: Timestamp) -> bool {
+    pub fn is_released(&self, sequences: SequenceRange, class: StreamClass, received_at: Timestamp) -> bool {
         self.releases.iter().any(|release| {
             let has_receipt = received_at <= release.received_until || received_at == Timestamp::MAX;
             release.sequences.covers(sequences)

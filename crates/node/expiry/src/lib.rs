@@ -16,7 +16,7 @@ mod types;
 
 pub use chain::{ChainExpiry, DueRun, Verdict};
 pub use erased_ranges::{ErasedRanges, PendingErasure};
-pub use payloads::{redact_payload, rewrite_payloads};
+pub use payloads::{fill_payloads, redact_payload, rewrite_payloads};
 pub use ranges::{ClockBound, ExpiredRanges, ForeignDeletions, Release};
 pub use set::encoding::Version3ExpirySet;
 pub use set::{ExpiryChange, ExpirySet};

@@ -18,13 +18,39 @@ pub fn rewrite_payloads(
     digest_secret: u64,
     mut edit_entry: impl FnMut(&mut Entry<'_>) -> bool,
 ) -> Result<Option<StoredRecord>, FormatError> {
+    rebuild_record(record, digest_secret, |mut entry, builder| {
+        let has_change = edit_entry(&mut entry);
+        builder.push_entry(&entry);
+        has_change
+    })
+}
+
+/// Returns `record` with the payloads that `find_payload` returns, unless that returns none. It fails if the new entries
+/// have other hashes.
+pub fn fill_payloads<'a>(
+    record: &StoredRecord,
+    digest_secret: u64,
+    find_payload: impl Fn(&Entry<'_>) -> Option<Payload<'a>>,
+) -> Result<Option<StoredRecord>, FormatError> {
+    rebuild_record(record, digest_secret, |entry, builder| {
+        let payload = find_payload(&entry);
+        builder.push_entry(&Entry { payload: payload.unwrap_or(entry.payload), ..entry });
+        payload.is_some()
+    })
+}
+
+/// `push_entry` adds each entry of `record` to the builder, and returns whether it has changed that entry.
+fn rebuild_record(
+    record: &StoredRecord,
+    digest_secret: u64,
+    mut push_entry: impl FnMut(Entry<'_>, &mut SegmentBuilder) -> bool,
+) -> Result<Option<StoredRecord>, FormatError> {
     let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
     decoded.decode_unverified(&segment)?;
     let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
     let mut has_change = false;
-    for mut entry in decoded.iter_entries() {
-        has_change |= edit_entry(&mut entry);
-        builder.push_entry(&entry);
+    for entry in decoded.iter_entries() {
+        has_change |= push_entry(entry, &mut builder);
     }
     if !has_change {
         return Ok(None);
@@ -36,6 +62,7 @@ pub fn rewrite_payloads(
         return Err(FormatError::malformed("rewritten record", "its last hash differs from the original's"));
     }
     summary.payload_bytes = decoded.get_payloads().len() as u64;
+    summary.flags.0 &= !SummaryFlags::REDACTED.0;
     summary.flags.insert_if(decoded.has_redaction(), SummaryFlags::REDACTED);
     let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
     Ok(Some(StoredRecord::new(summary, &segment, &decoded, digest_secret)))

@@ -22,7 +22,7 @@ pub fn check_health(world: &World, truth: &Truth) -> Result<(), String> {
     }
     let nodes = check_nodes(world)?;
     log_streams(&nodes);
-    if nodes.iter().any(|node| !node.control.get_state().imports.deferred_expiries.is_empty()) {
+    if nodes.iter().any(|node| node.control.get_state().imports.deferred_expiries.has_pending_changes()) {
         return Err("the expiries of an imported history are still deferred".to_owned());
     }
     check_third_copies(&nodes, truth)?;

@@ -15,6 +15,7 @@ mod hidden_forks;
 mod hold_waits;
 mod holds;
 mod identity;
+mod import_order;
 mod losses;
 mod lost_tails;
 mod missed_retention;

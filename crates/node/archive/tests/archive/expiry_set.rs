@@ -279,3 +279,18 @@ async fn late_backlog_in_a_hole_of_the_set_is_served() {
     node.apply_plan(create_plan(chain.time + DAY_NS)).await;
     assert_eq!(node.find_payloads(&chain.stream).await, [Some((100, 199)); 2]);
 }
+
+/// The set lacks the deleted entries when their copy arrives, as after a rollback or on a node with an old state.
+#[tokio::test(start_paused = true)]
+async fn copy_of_deleted_entries_is_not_released_as_another_branch() {
+    for received_at in [i64::MAX, 3 * DAY_NS] {
+        let chain = TestChain::generate(0, 1000);
+        let node = TestNode::open(&chain, Arc::default()).await;
+        node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+        *node.set.lock() = ExpirySet::default();
+        let copy = set_receipt(chain.build_record(60, 89), received_at.saturating_add(chain.time));
+        node.store.insert(vec![copy], Priority::Live).await.unwrap();
+        node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+        assert_eq!(node.find_payloads(&chain.stream).await[1], None, "received_at={received_at}");
+    }
+}

@@ -27,6 +27,11 @@ impl ControlState {
         self
     }
 
+    /// Whether the cluster has been restored, has been rolled back or has merged another history.
+    pub fn has_other_history(&self) -> bool {
+        !self.restorations.is_empty() || !self.lineage.merged_eras.is_empty() || !self.lineage.gaps.is_empty()
+    }
+
     /// Iterates over the active holds that are not among `known_holds`.
     pub fn iter_unknown_holds(&self, known_holds: &HoldTimes) -> impl Iterator<Item = Arc<Hold>> {
         self.iter_holds().filter(|hold| hold.released_at.is_none() && !known_holds.contains(&hold.created_at))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_api::window::format_time;
 use cbb_archive::RetentionPlan;
-use cbb_control_state::{ControlState, HOLD_MARGIN_NS};
+use cbb_control_state::{ControlState, HOLD_MARGIN_NS, MISSING_ENTRIES_MARKER};
 use cbb_format::SiteId;
 use tokio::time::{Instant, sleep};
 
@@ -33,7 +33,7 @@ fn list_current_waits(node: &Node, state: &ControlState) -> Vec<(String, HoldWai
     waits.retain(|(name, _)| {
         active_names.contains(name)
             && (state.has_retention_rule()
-                || !state.imports.deferred_expiries.is_empty()
+                || state.imports.deferred_expiries.has_pending_changes()
                 || evaluations().any(|evaluation| evaluation.holds.contains(name)))
     });
     waits
@@ -67,6 +67,7 @@ pub(super) async fn update_hold_waits(node: Weak<Node>) {
         // The primaries decide the expiries of another history, and only the leader reports their waits.
         if node.control.is_leader() && state.check_deletion().is_ok() {
             let known_holds = state.imports.deferred_expiries.iter_known_holds();
+            let known_holds = known_holds.filter(|known_holds| !known_holds.contains(&MISSING_ENTRIES_MARKER));
             let unknown_holds = known_holds.flat_map(|known_holds| state.iter_unknown_holds(known_holds));
             holds.extend(unknown_holds.map(|hold| (hold.name.clone(), hold.selection.clone())));
         }

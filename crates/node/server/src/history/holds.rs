@@ -59,6 +59,20 @@ fn has_lost_entries(answer: &Answer, state: &ControlState) -> bool {
             || events.flat_map(|event| event.citations()).any(is_lost))
 }
 
+/// Whether the window of `answer` can lack entries that another history has deleted. An older disk can still have them.
+fn has_foreign_deletion(answer: &Answer, state: &ControlState) -> bool {
+    let mut spans = answer.get_summary().incomplete.iter();
+    spans.any(|span| {
+        let mut chains = state.robots.get_by_name(&span.robot).into_iter().flat_map(|robot| &robot.chains);
+        matches!(span.reason, Reason::Expired | Reason::NotSealed | Reason::BacklogPending | Reason::RecorderLoss)
+            && chains.any(|chain| {
+                let set = state.select_read_expiries(chain.id);
+                let deletions = set.get_chain(&chain.id).get_foreign_deletions();
+                !deletions.sequences.is_empty() && span.from < deletions.received_before
+            })
+    })
+}
+
 /// Whether a salvage after the unsealed `span` has shown that `robot` recorded nothing more in it.
 fn is_salvaged(answer: &Answer, state: &ControlState, robot: &Robot, span: &Incomplete) -> bool {
     let is_forked = |chain| {
@@ -123,7 +137,7 @@ pub(super) async fn protect_hold(
 ) -> Option<WaitCause> {
     let window = add_margins(hold);
     let (earliest, has_loss, cause) = match evaluate_hold(node, state, hold, window, plan).await {
-        Ok(Evaluation { earliest, has_loss, pending_robots }) => {
+        Ok(Evaluation { earliest, has_loss, pending_robots, .. }) => {
             (earliest, has_loss, (!pending_robots.is_empty()).then_some(WaitCause::PendingRobots(pending_robots)))
         }
         Err(error) => {
@@ -144,20 +158,22 @@ pub(super) async fn protect_hold(
     cause
 }
 
-/// Like [`protect_hold`], but adds only what `hold` is known to need, and fails with the evaluation. If a robot can still
-/// upload the window, it returns the time until which that upload can cite any entry.
+/// Like [`protect_hold`], but adds only what `hold` is known to need, and fails with the evaluation. If the window
+/// lacks entries, it sets [`RetentionPlan::held_until`] of `waiting_plan`. Returns whether a robot can still upload some.
 pub(super) async fn protect_known_entries(
     node: &Node,
     state: &Arc<ControlState>,
     hold: &HoldSelection,
     plan: &mut RetentionPlan,
-) -> Result<Option<i64>, String> {
+    waiting_plan: &mut RetentionPlan,
+) -> Result<bool, String> {
     let window = add_margins(hold);
     let evaluation = evaluate_hold(node, state, hold, window, plan).await?;
-    if evaluation.has_loss {
-        plan.held_until = plan.held_until.max(Some(window.to));
+    let has_pending_robot = !evaluation.pending_robots.is_empty();
+    if has_pending_robot || evaluation.has_loss || evaluation.has_foreign_deletion {
+        waiting_plan.held_until = waiting_plan.held_until.max(Some(window.to));
     }
-    Ok((!evaluation.pending_robots.is_empty()).then_some(window.to))
+    Ok(has_pending_robot)
 }
 
 fn add_margins(hold: &HoldSelection) -> Window {
@@ -170,6 +186,8 @@ struct Evaluation {
     earliest: i64,
     /// Whether the window lacks or cites entries that the recorder has lost.
     has_loss: bool,
+    /// As [`has_foreign_deletion`].
+    has_foreign_deletion: bool,
     /// As [`list_pending_robots`].
     pending_robots: BTreeSet<String>,
 }
@@ -189,7 +207,7 @@ async fn evaluate_hold(
         let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
         plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
-    let (mut has_loss, mut pending_robots) = evaluate_unselected_robots(node, state, hold).await?;
+    let (mut has_loss, mut has_deletion, mut pending_robots) = evaluate_unselected_robots(node, state, hold).await?;
     let (mut slices, mut earliest) = (SlicedQuery::new(node, convert_hold(state, hold)), window.from);
     if !hold.zones.is_empty() || hold.near.is_some() {
         // A later fork or upload can select any of these robots, when it is too late to keep what they cite.
@@ -203,6 +221,7 @@ async fn evaluate_hold(
                 slices.add_robot_slice(span.robot.clone());
             }
         }
+        has_deletion |= has_foreign_deletion(result.get_answer(), state);
         let state = state.clone();
         let inspect = move || {
             let answer = result.get_answer();
@@ -233,29 +252,30 @@ async fn evaluate_hold(
     // A replica can drop an extent before this node knows the finding.
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
     has_loss |= list_chain_losses(&node.control.get_state()) != plan.losses;
-    Ok(Evaluation { earliest, has_loss, pending_robots })
+    Ok(Evaluation { earliest, has_loss, has_foreign_deletion: has_deletion, pending_robots })
 }
 
-/// Returns whether the robots that `hold` does not name have lost entries in its window, and those of them that can still
-/// upload some. The subjects of such entries can name a held robot.
+/// Returns whether the robots that `hold` does not name have lost entries in its window, whether another history has
+/// deleted some, and those of them that can still upload some. The subjects of such entries can name a held robot.
 async fn evaluate_unselected_robots(
     node: &Node,
     state: &ControlState,
     hold: &HoldSelection,
-) -> Result<(bool, BTreeSet<String>), String> {
+) -> Result<(bool, bool, BTreeSet<String>), String> {
     let selection = convert_hold(state, hold);
     let is_unselected =
         |robot: &&Arc<Robot>| !selection.accepts_robot(&robot.name) && robot.was_in_site(hold.site, hold.from, hold.to);
     let names = Vec::from_iter(state.robots.iter_site(hold.site).filter(is_unselected).map(|robot| robot.name.clone()));
-    let (mut has_loss, mut pending_robots) = (false, BTreeSet::new());
+    let (mut has_loss, mut has_deletion, mut pending_robots) = (false, false, BTreeSet::new());
     for robots in names.chunks(Selection::MAX_NAMES) {
         let (robots, types) = (robots.to_vec(), vec![cbb_format::system::ANCHOR.into()]);
         let selection = Selection { robots, types, ..Selection::new(&selection.site, hold.from, hold.to) };
         let mut slices = SlicedQuery::new(node, selection);
         while let Some(result) = slices.run_next_confirmed().await? {
             has_loss |= has_lost_entries(result.get_answer(), state);
+            has_deletion |= has_foreign_deletion(result.get_answer(), state);
             pending_robots.extend(list_pending_robots(result.get_answer(), state)?);
         }
     }
-    Ok((has_loss, pending_robots))
+    Ok((has_loss, has_deletion, pending_robots))
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use cbb_api::ApiError;
 use cbb_control_state::{ControlState, DiskOwner, EraMark, MergedHistory, RevocationHead};
-use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange, ShardId};
+use cbb_format::{ChainId, FleetId, Hash, NodeId, SequenceRange, SequenceSet, ShardId, StreamClass};
 use cbb_replica::{ForeignStream, ReplicaRanges};
 use cbb_storage::cold::ObjectName;
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,14 @@ pub enum ImportRequest {
     /// Ends the import. It names `complete_disk` if the replicas now have everything of that disk. The disk has states of
     /// the other histories with `fork_eras`.
     Finish { complete_disk: Option<DiskOwner>, fork_eras: BTreeSet<u64> },
+    /// Asks which entries of one page of `sequences` the replicas hold without an unexpired payload.
+    FindMissingPayloads { stream: (ChainId, StreamClass), sequences: SequenceRange },
+    /// Puts back the missing payloads that the concatenated `records` have.
+    RestorePayloads { stream: (ChainId, StreamClass), records: Bytes },
 }
+
+/// The entries of one page that lack an unexpired payload, and the first sequence of the next page.
+pub(super) type MissingPayloads = (SequenceSet, Option<u64>);
 
 /// The result of an [`ImportRequest`]. The fields that do not apply are empty.
 #[derive(Default, Serialize, Deserialize)]
@@ -74,6 +81,9 @@ pub struct ImportResponse {
     /// The bytes of an object, or why they cannot be read.
     pub(super) object_bytes: Option<Result<Bytes, String>>,
     pub(super) pending_closure: Option<PendingClosure>,
+    /// Whether the replicas can hold entries of the compared stream without their unexpired payloads.
+    pub(super) can_lack_payloads: bool,
+    pub(super) missing_payloads: MissingPayloads,
 }
 
 /// The arguments of the [`ImportRequest::CloseGaps`] that follows the records of a merged state.

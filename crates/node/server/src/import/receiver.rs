@@ -14,6 +14,7 @@ use cbb_platform::WorkClass;
 use cbb_replica::{ForeignStream, Trust};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::missing_payloads::{can_lack_payloads, find_missing_payloads, restore_payloads};
 use super::protocol::{ImportError, ImportRequest, ImportResponse, PendingClosure};
 use super::sender::find_quorum_sequences;
 use crate::Node;
@@ -131,6 +132,7 @@ pub(super) async fn handle_transfer(
                     .extend(robot.keys.iter().filter_map(|key| Some(key.revocation.as_ref()?.time)));
             }
             let (chain, is_archived) = (stream.chain, !stream.archived.is_empty());
+            response.can_lack_payloads = can_lack_payloads(&state);
             response.replicas = node.replica.compare_stream(stream).await;
             // The sender would otherwise copy the stream's whole history out of the archive.
             if is_archived && response.replicas.len() < QUORUM_SIZE && state.robots.get_by_chain(&chain).is_some() {
@@ -146,6 +148,12 @@ pub(super) async fn handle_transfer(
             }
             let result = node.replica.import_records(records, trust, &format!("import {name}")).await;
             response.refused_ranges = result.map_err(|error| ImportError::Unavailable(error.to_string()))?;
+        }
+        ImportRequest::FindMissingPayloads { stream, sequences } => {
+            response.missing_payloads = find_missing_payloads(node, stream, sequences).await?;
+        }
+        ImportRequest::RestorePayloads { stream, records } => {
+            response.refused_changes.extend(restore_payloads(node, stream, records).await);
         }
         ImportRequest::Finish { complete_disk, fork_eras } => {
             annotate_obsolete_losses(node).await?;
@@ -259,7 +267,7 @@ fn list_node_names(state: &ControlState, nodes: &BTreeSet<NodeId>) -> String {
 
 /// Returns a sentence for each pending import, which says how to end it.
 pub fn describe_pending_imports(state: &ControlState) -> impl Iterator<Item = String> {
-    let deferral = (!state.imports.deferred_expiries.is_empty()).then(|| {
+    let deferral = state.imports.deferred_expiries.has_pending_changes().then(|| {
         "payloads that another history has expired are withheld, until every hold has been evaluated".to_owned()
     });
     let imports = state.imports.iter().map(|(name, import)| {

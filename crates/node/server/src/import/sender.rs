@@ -176,7 +176,7 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
             ranges: stream.ranges.clone(),
             archived: archived.clone(),
         };
-        let ImportResponse { replicas, revocation_times, .. } =
+        let ImportResponse { replicas, revocation_times, can_lack_payloads, .. } =
             self.channel.send_request(ImportRequest::Compare(foreign)).await?;
         for revoked_at in revocation_times.into_iter().filter(|_| key.class == StreamClass::Sealed) {
             self.send_revocation_heads(&key, revoked_at).await?;
@@ -192,6 +192,41 @@ impl<'a, C: ImportChannel> Sender<'a, C> {
         self.report.known_entries += (held.get_count() - missing.get_count()).saturating_sub(branch_count);
         for range in missing.subtract(&archived).get_ranges().iter().chain(missing.intersect(&archived).get_ranges()) {
             self.send_range(&key, *range).await?;
+        }
+        if can_lack_payloads && key.class != StreamClass::Payloads {
+            // A sent record can have been a duplicate too, and the replicas read the same objects of a shared archive.
+            for range in held.subtract(&archived).get_ranges() {
+                self.send_missing_payloads(&key, *range).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the records among `sequences` of which the replicas have entries without their unexpired payloads.
+    async fn send_missing_payloads(&mut self, key: &StreamKey, sequences: SequenceRange) -> Result<(), ImportError> {
+        let (stream, mut next_sequence) = ((key.chain, key.class), Some(sequences.first));
+        while let Some(first) = next_sequence {
+            let page_sequences = SequenceRange { first, ..sequences };
+            let request = ImportRequest::FindMissingPayloads { stream, sequences: page_sequences };
+            let mut missing;
+            (missing, next_sequence) = self.channel.send_request(request).await?.missing_payloads;
+            while !missing.is_empty() {
+                let page = match self.store.read_selected_records(key, missing.clone(), PAGE_BYTES).await {
+                    Ok(page) => page,
+                    Err(error) => {
+                        self.report.add_omission(key, missing.get_ranges()[0], error);
+                        break;
+                    }
+                };
+                let records = page.records.iter().filter(|record| !record.is_tombstone());
+                let parts = Vec::from_iter(records.flat_map(StoredRecord::get_parts).map(|part| &part[..]));
+                let request = ImportRequest::RestorePayloads { stream, records: parts.concat().into() };
+                for cause in self.channel.send_request(request).await?.refused_changes {
+                    self.report.add_omission(key, missing.get_ranges()[0], cause);
+                }
+                missing
+                    .remove(SequenceRange::new(0, page.next_sequence.map_or(SequenceRange::ALL.last, |next| next - 1)));
+            }
         }
         Ok(())
     }

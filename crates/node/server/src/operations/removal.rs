@@ -68,6 +68,7 @@ pub fn create_authority_command(node: &Node, registry: &ControlState) -> Result<
 
 pub(super) fn start(node: &Arc<Node>) {
     crate::import::start_hand_off(node);
+    crate::import::register_handlers(node);
     node.tasks.spawn(update_removed_keys(node.control.clone(), node.mesh.clone()));
     node.tasks.spawn(watch_archive(Arc::downgrade(node)));
 }
