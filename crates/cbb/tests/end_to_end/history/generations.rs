@@ -94,3 +94,21 @@ async fn restore_finds_the_state_in_a_later_generation_behind_delete_markers() {
     restore_cluster(&cluster).await;
     assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a scrub lists old delete markers")]
+async fn known_issue_scrub_passes_over_no_delete_markers_of_objects() {
+    let store = Seaweed::start(false).await.expect("a scrub lists old delete markers, which only SeaweedFS can show");
+    store.enable_versioning().await;
+    let (proxy, url) = FaultyProxy::start(&store).await;
+    let cluster = start_with_robots(&format!("{NO_ARCHIVE}{}", store.format_settings(&url)), &["cart"]).await;
+    archive_after_recording(&cluster).await;
+    let object = find_objects(&store.create_client(), "/objects/").await.remove(0);
+    let shard = object.as_ref().split_once("/objects/").unwrap().1.split_once('/').unwrap().0;
+    add_deleted_files(&store, &[&format!("objects/{shard}")]).await;
+    for _ in 0..2 {
+        proxy.max_listed_deletions.store(0, Ordering::Relaxed);
+        cluster.run("scrub").await.assert_success();
+    }
+    assert!(proxy.max_listed_deletions.load(Ordering::Relaxed) < 100, "a scrub lists old delete markers");
+}

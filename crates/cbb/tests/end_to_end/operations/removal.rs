@@ -214,6 +214,35 @@ async fn abandoned_import_of_lost_replicas_becomes_a_finding() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "no import awaits the only copy")]
+async fn known_issue_earlier_image_of_a_whole_machine_beside_a_lost_replica_starts_an_import() {
+    let cluster = TestCluster::start().await;
+    enroll_robot(&cluster, "cart").await;
+    let (machine, image) = (cluster.nodes.get_node_data_directory(1).parent().unwrap(), cluster.get_path("image"));
+    cluster.nodes.stop_node(1).await.unwrap();
+    crate::robot_faults::copy_directory(machine, &image);
+    cluster.nodes.start_node(1).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    cluster.nodes.stop_node(0).await.unwrap();
+    run_agent(&cluster, "cart", "", &json!({"type": "brake"}).to_string()).await.assert_success();
+    for index in [1, 2] {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    std::fs::remove_dir_all(machine).unwrap();
+    std::fs::rename(image, machine).unwrap();
+    futures::future::try_join_all((0..2).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    let declare_lost = async || (cluster.run("node declare-lost node-3").await.status == 0).then_some(());
+    wait_until("the node is declared lost", declare_lost).await;
+    let awaits_disks = async || cluster.run("status").await.stdout.contains("awaits the disks of node-2, node-3");
+    wait_until("the replicas have recovered, or an import is pending", async || {
+        let answer = query_site(&cluster).await;
+        (!answer["incomplete"].to_string().contains("replicas_unavailable") || awaits_disks().await).then_some(())
+    })
+    .await;
+    assert!(awaits_disks().await, "no import awaits the only copy");
+}
+
+#[tokio::test]
 async fn earlier_image_beside_a_lost_replica_starts_an_import_and_a_restart_does_not() {
     for is_rolled_back in [true, false] {
         let cluster = TestCluster::start().await;

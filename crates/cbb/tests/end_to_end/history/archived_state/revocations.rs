@@ -119,3 +119,30 @@ async fn archived_removal_refuses_the_key_of_its_node_and_returns_its_certificat
     wait_until("the later client trusts the nodes", is_trusted).await;
     create_administrator(&cluster, "rescue", "--as-node cluster/node-1/node.toml").await.assert_success();
 }
+
+#[tokio::test]
+#[should_panic(expected = "the revoked token has taken a backup")]
+async fn known_issue_revoked_administrator_gets_no_backup_after_a_rollback_without_an_archive() {
+    let cluster = start_with_robots(NO_ARCHIVE, &[]).await;
+    revoke_administrator_after_snapshot(&cluster).await;
+    restart_nodes(&cluster, swap_with_old_directory).await;
+    cluster.run("backup --output stolen --config former.toml").await;
+    assert!(!cluster.get_path("stolen").exists(), "the revoked token has taken a backup");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the removed node's state decrypts a later copy")]
+async fn known_issue_disk_of_a_removed_node_decrypts_no_later_control_state() {
+    let cluster = TestCluster::start_with(4, DIRECTORY_ARCHIVE).await;
+    wait_for_archived_state(&cluster).await;
+    // A backup has nothing that each node's disk lacks.
+    cluster.run("backup --output backup").await.assert_success();
+    for command_line in ["node drain node-4", "node remove node-4", "site create depot"] {
+        cluster.run(command_line).await.assert_success();
+    }
+    wait_for_archived_state(&cluster).await;
+    let bytes = std::fs::read(cluster.get_path("backup")).unwrap();
+    let mut backup = cbb_server::operations::backup::Backup::decode(&bytes).unwrap();
+    backup.update_from_archive(&cbb_platform::Platform::system(), cluster.nodes.get_node_config(3)).await.unwrap();
+    assert!(backup.state.sites.get_by_name("depot").is_none(), "the removed node's state decrypts a later copy");
+}

@@ -75,15 +75,30 @@ async fn import_that_is_killed_before_its_records_are_saved_leaves_the_gap_open(
     assert!(!has_pending_import(&cluster).await);
 }
 
-/// The replicas look for a robot's archived records under its id, which an import changes if the id is taken.
 #[tokio::test]
 async fn import_copies_the_archived_records_that_the_replicas_do_not_find() {
+    import_unindexed_records().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an object with expired payloads remains")]
+async fn known_issue_retention_deletes_the_first_objects_of_copied_records() {
+    let (cluster, objects) = import_unindexed_records().await;
+    cluster.run("retention set --other-types --max-age 1d").await.assert_success();
+    advance_clocks(&cluster, 3).await;
+    wait_until("a pass succeeds", async || (cluster.run("retention apply").await.status == 0).then_some(())).await;
+    assert!(objects.iter().all(|path| !path.exists()), "an object with expired payloads remains");
+}
+
+/// The replicas look for a robot's archived records under its id, which an import changes if the id is taken.
+/// Also returns the objects that had those records before the import.
+async fn import_unindexed_records() -> (TestCluster, Vec<PathBuf>) {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     record_with(&cluster, "cart", "", &[]).await;
     archive_everything(&cluster).await;
     save_data_directories(&cluster).await;
     let list_entries = || [find_files(&cluster, "/catalog/"), find_files(&cluster, "/mirror/")].concat();
-    let known_entries = list_entries();
+    let (known_entries, known_objects) = (list_entries(), find_files(&cluster, "/objects/"));
     let start = record_brake_event(&cluster).await;
     let is_copied = async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
     wait_until("every replica has the event", is_copied).await;
@@ -93,9 +108,12 @@ async fn import_copies_the_archived_records_that_the_replicas_do_not_find() {
     later_entries.retain(|entry| !known_entries.contains(entry));
     assert!(!later_entries.is_empty());
     later_entries.iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+    let later_objects = find_files(&cluster, "/objects/").into_iter().filter(|object| !known_objects.contains(object));
+    let later_objects = later_objects.map(|(_, path)| path).collect();
     restart_nodes(&cluster, swap_with_old_directory).await;
 
     assert_import_serves_event(&cluster, 0..3, start).await;
+    (cluster, later_objects)
 }
 
 /// Returns the sequences of each chain in the store of the stopped node's `directory`.
