@@ -8,6 +8,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::harness::{TestCluster, list_field};
 
+const HOUR: jiff::SignedDuration = jiff::SignedDuration::from_hours(1);
 const EVENT: &str = "{\"type\": \"brake\", \"zone\": \"dock-1\"}\n";
 
 async fn run_agent(cluster: &TestCluster, name: &str) {
@@ -75,6 +76,25 @@ async fn suspended_robots_are_neither_covered_nor_incomplete_until_they_resume_o
 #[tokio::test]
 async fn robot_that_shuts_down_after_its_suspension_is_suspended_from_then_on() {
     let cluster = TestCluster::start().await;
+    suspend_running_robot(&cluster).await;
+    check_lists(&cluster, &select_next_second(), &["cart"], &[]).await;
+}
+
+#[tokio::test]
+async fn robot_stays_suspended_when_retention_deletes_its_last_run() {
+    let cluster = TestCluster::start().await;
+    suspend_running_robot(&cluster).await;
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 3).await;
+    cluster.run("retention apply").await.assert_success();
+    let selection = format!("--site plant --from {} --to {}", Timestamp::now() - HOUR, Timestamp::now());
+    let answer = cluster.run(&format!("query {selection} --type brake --format json")).await.parse_json();
+    assert!(list_field(&answer["incomplete"], "reason").contains(&"expired"), "nothing has expired: {answer}");
+    check_lists(&cluster, &select_next_second(), &["cart"], &[]).await;
+}
+
+/// Starts `cart`, suspends it, and then shuts it down.
+async fn suspend_running_robot(cluster: &TestCluster) {
     cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
     let mut command = cluster.build_command(["agent", "--robot-dir", "cart", "--stdio"]);
     let mut agent = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -101,5 +121,4 @@ async fn robot_that_shuts_down_after_its_suspension_is_suspended_from_then_on() 
     drop(input);
     while output.next_line().await.unwrap().is_some() {}
     assert!(agent.wait().await.unwrap().success());
-    check_lists(&cluster, &select_next_second(), &["cart"], &[]).await;
 }

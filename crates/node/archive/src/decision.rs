@@ -329,16 +329,19 @@ impl ExpiryDecider {
     async fn collect_due_entries(&self, stream: &StreamKey, table: &mut DueTable<'_>) -> Result<(), ArchiveError> {
         let cutoffs = Vec::from_iter(table.levels.iter().map(|level| level.ranges.received_before));
         let Some(&latest_cutoff) = cutoffs.last() else { return Ok(()) };
-        let mut ranges = self.list_due_hot_ranges(stream, latest_cutoff).await?;
+        let mut ranges = self.node.list_due_hot_ranges(stream, latest_cutoff).await?;
         for (_, extent) in self.node.store.list_extents(stream).await? {
             match get_receipt(&extent.summary, extent.policy_tag) {
                 // The pass rewrites the extent to date it, and one record without a receipt must not keep the others.
                 Timestamp::MAX if self.node.cluster.get_confirmed_time().is_some() => {
                     ranges.push(extent.summary.range.sequences)
                 }
-                receipt if receipt == extent.summary.received_at && spans_cutoff(&extent.summary, &cutoffs) => {
+                // The date of an extent concerns only its records without a receipt.
+                receipt if spans_cutoff(&Summary { received_at: receipt, ..extent.summary.clone() }, &cutoffs) => {
                     match self.list_parts(&extent.summary, &cutoffs).await {
-                        Ok(parts) => parts.iter().for_each(|part| table.add_summary(part, part.received_at)),
+                        Ok(parts) => {
+                            parts.iter().for_each(|part| table.add_summary(part, part.received_at.min(receipt)))
+                        }
                         // A damaged extent must not stop the pass.
                         Err(StoreError::Corrupt { .. }) => table.add_summary(&extent.summary, receipt),
                         Err(error) => return Err(error.into()),
@@ -362,32 +365,6 @@ impl ExpiryDecider {
             }
         }
         Ok(())
-    }
-
-    /// Returns the sequences of the hot blocks of `stream` that were received before `cutoff`. A later block can
-    /// precede them: backlog, or a segment that repeats their entries after the robot's restart.
-    async fn list_due_hot_ranges(
-        &self,
-        stream: &StreamKey,
-        cutoff: Timestamp,
-    ) -> Result<Vec<SequenceRange>, StoreError> {
-        let store = &self.node.store;
-        let mut due = SequenceSet::from_iter(store.list_hot_ranges(stream, cutoff).await?.iter().map(|range| range.1));
-        let hot = SequenceSet::from_iter(store.list_hot_ranges(stream, Timestamp::MAX).await?.iter().map(|hot| hot.1));
-        // A summary has only its latest receipt, but no record was received before its `hlc`.
-        let can_be_due = move |summary: &Summary| Timestamp::try_from(summary.first.hlc).is_ok_and(|hlc| hlc < cutoff);
-        for &range in hot.subtract(&due).get_ranges() {
-            let blocks = match store.find_blocks(stream, range, can_be_due).await {
-                // A damaged extent of another branch must not stop the pass.
-                Err(StoreError::Corrupt { .. }) => continue,
-                result => result?,
-            };
-            blocks
-                .iter()
-                .filter(|block| block.received_at < cutoff)
-                .for_each(|block| due.insert(block.range.sequences));
-        }
-        Ok(due.get_ranges().to_vec())
     }
 
     /// Returns the summaries of the blocks of `extent`, with those of its records in place of a block that spans one of `cutoffs`.

@@ -145,6 +145,28 @@ impl HoldFinder {
         Ok(())
     }
 
+    /// Adds the record that starts the last boot of `stream`, and the entries that date it.
+    pub async fn hold_last_boot_start(&self, stream: &StreamKey, held: &mut HeldEntries) -> Result<(), ArchiveError> {
+        let has_boot = |summary: &Summary| summary.flags.intersects(SummaryFlags::BOOT);
+        let list_headers = async {
+            let Some(block) = self.node.store.find_last_block(stream, SequenceRange::ALL, has_boot).await? else {
+                return Ok(Vec::new());
+            };
+            let record =
+                self.node.store.read_summaries(stream, block.range.sequences).await?.into_iter().rfind(has_boot);
+            let record = record.filter(|record| !record.flags.intersects(SummaryFlags::EXPIRED));
+            let records = Vec::from_iter(record.map(|record| record.range.sequences));
+            let find = move |index: &StreamIndex<'_>| Ok([index.find_anchors(&records)?, records.clone()].concat());
+            self.node.store.search_stream(stream, find).await
+        };
+        match list_headers.await {
+            // A damaged extent must not stop the pass.
+            Err(StoreError::Corrupt { .. }) => {}
+            ranges => ranges?.into_iter().for_each(|range| held.headers.insert(range)),
+        }
+        Ok(())
+    }
+
     /// Adds the source list of the first entries that were received from `cutoff` on. Their boot can outlast the retention period.
     pub async fn hold_unexpired_source_list(
         &self,

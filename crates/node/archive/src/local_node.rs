@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_format::StreamKey;
+use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary, Timestamp};
 use cbb_platform::Platform;
-use cbb_storage::Store;
 use cbb_storage::cold::Extent;
+use cbb_storage::{Store, StoreError};
 use parking_lot::Mutex;
 
 use crate::objects::{Objects, get_extent_id, get_parity_path};
@@ -42,6 +42,32 @@ impl LocalNode {
 
     pub fn is_forked(&self, stream: StreamKey) -> bool {
         self.store.list_stored_streams(stream.robot).iter().any(|status| status.key == stream && status.is_forked)
+    }
+
+    /// Returns the sequences of the hot blocks of `stream` that were received before `cutoff`. A later block can
+    /// precede them: backlog, or a segment that repeats their entries after the robot's restart.
+    pub async fn list_due_hot_ranges(
+        &self,
+        stream: &StreamKey,
+        cutoff: Timestamp,
+    ) -> Result<Vec<SequenceRange>, StoreError> {
+        let store = &self.store;
+        let mut due = SequenceSet::from_iter(store.list_hot_ranges(stream, cutoff).await?.iter().map(|range| range.1));
+        let hot = SequenceSet::from_iter(store.list_hot_ranges(stream, Timestamp::MAX).await?.iter().map(|hot| hot.1));
+        // A summary has only its latest receipt, but no record was received before its `hlc`.
+        let can_be_due = move |summary: &Summary| Timestamp::try_from(summary.first.hlc).is_ok_and(|hlc| hlc < cutoff);
+        for &range in hot.subtract(&due).get_ranges() {
+            let blocks = match store.find_blocks(stream, range, can_be_due).await {
+                // A damaged extent of another branch must not stop the pass.
+                Err(StoreError::Corrupt { .. }) => continue,
+                result => result?,
+            };
+            blocks
+                .iter()
+                .filter(|block| block.received_at < cutoff)
+                .for_each(|block| due.insert(block.range.sequences));
+        }
+        Ok(due.get_ranges().to_vec())
     }
 
     pub async fn list_shard_extents(&self, shard: &ShardView) -> Result<Vec<Extent>, ArchiveError> {

@@ -1,6 +1,6 @@
 //! Selects what a pass writes: old hot records, and the extents that retention replaces.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_expiry::TypeSelection;
@@ -20,6 +20,7 @@ use crate::{ArchiveError, ShardView};
 
 /// The headers of an extent expire with its latest receipt, so its first ones stay up to this much too long.
 const MAX_EXTENT_SPAN_NS: i64 = 86_400 * 1_000_000_000;
+const METADATA_PAGE_BYTES: usize = 1 << 20;
 
 /// Divides the streams of a shard into the units that a pass rewrites.
 pub(crate) struct PassPlanner {
@@ -50,6 +51,10 @@ impl PassPlanner {
     /// Returns the receipt before which `pass` moves the hot records of `stream`.
     async fn find_hot_cutoff(&self, pass: &Pass, stream: &StreamKey) -> Result<Timestamp, ArchiveError> {
         let expiry = pass.expiry.get_chain(&stream.chain);
+        let is_purged = |id| pass.retention.as_ref().is_some_and(|plan| plan.purged_erasures.contains(&id));
+        if expiry.get_erased_ranges().iter().any(|ranges| is_purged(ranges.erasure_id)) {
+            return Ok(Timestamp::MAX);
+        }
         if !expiry.get_erased_ranges().is_empty() {
             let is_erased =
                 |sequences| expiry.get_erased_ranges().iter().any(|range| range.sequences.overlaps(sequences));
@@ -96,6 +101,17 @@ impl PassPlanner {
             held = self.hold_finder.find_held_entries(plan, &status).await?;
             self.hold_finder.hold_unexpired_source_list(&stream, cutoff, &mut held).await?;
             self.hold_finder.hold_following_source_lists(&stream, &deleted, &mut held).await?;
+            // A robot whose boot has not wholly expired can still be suspended in it.
+            let can_be_suspended = plan.suspended_robots.contains(&stream.robot)
+                || status
+                    .ranges
+                    .iter()
+                    .map(|range| range.sequences.last)
+                    .max()
+                    .is_some_and(|last| !deleted.contains(last));
+            if can_be_suspended && stream.class == StreamClass::Sealed && !deleted.is_empty() {
+                self.hold_finder.hold_last_boot_start(&stream, &mut held).await?;
+            }
             if let Some(sequences) = plan.kept_headers.get(&stream.chain) {
                 sequences.get_ranges().iter().for_each(|range| held.headers.insert(*range));
             }
@@ -169,13 +185,18 @@ impl PassPlanner {
     ) -> Result<Vec<Unit>, ArchiveError> {
         let mut extents = self.node.store.list_extents(&stream).await?;
         extents.sort_by_key(|(branch, extent)| (*branch, extent.summary.range.sequences));
-        let mut units: Vec<(Unit, bool)> = Vec::new();
+        let (mut units, mut long_extents) = (Vec::<(Unit, bool)>::new(), BTreeSet::new());
         for (branch, extent) in extents {
             let (id, Extent { summary, generation, policy_tag, .. }) = (get_extent_id(&extent), extent);
             let sequences = summary.range.sequences;
             let overlaps = |set: &SequenceSet| !SequenceSet::from_iter([sequences]).intersect(set).is_empty();
             let is_due = rewrites.objects.contains(&id.0) || rewrites.remainders.get(&stream).is_some_and(overlaps);
             let receipt = plan.map_or(Timestamp::MAX, |_| get_receipt(&summary, policy_tag));
+            // No record was received before its `hlc`.
+            let span_ns = summary.received_at.saturating_sub_unsigned(summary.first.hlc);
+            if receipt == summary.received_at && receipt != Timestamp::MAX && span_ns > 2 * MAX_EXTENT_SPAN_NS {
+                long_extents.extend((!self.node.is_forked(stream)).then(|| vec![id]));
+            }
             match units.last_mut() {
                 Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
                     unit.sequences.last = unit.sequences.last.max(sequences.last);
@@ -203,7 +224,44 @@ impl PassPlanner {
                 }
             }
         }
-        Ok(units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)).collect())
+        let mut parts = Vec::new();
+        for unit in units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)) {
+            match long_extents.contains(&unit.replaced) && unit.deleted.is_none() {
+                true => parts.extend(self.split_cold_unit(unit).await?),
+                false => parts.push(unit),
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Splits `unit` before each record that arrived over [`MAX_EXTENT_SPAN_NS`] after the first record of its part.
+    /// Release 0.1.0 wrote a stream's whole hot history as one extent.
+    async fn split_cold_unit(&self, mut unit: Unit) -> Result<Vec<Unit>, ArchiveError> {
+        let (mut parts, mut deadline, mut next_sequence) = (Vec::new(), None, Some(unit.sequences.first));
+        let mut end = unit.sequences.first;
+        while let Some(first) = next_sequence {
+            self.node.record_progress();
+            let sequences = SequenceRange { first, ..unit.sequences };
+            let page = self.node.store.read_metadata(&unit.stream, sequences, METADATA_PAGE_BYTES).await?;
+            next_sequence = page.next_sequence;
+            for summary in page.records.iter().map(|record| &record.summary) {
+                let SequenceRange { first, last } = summary.range.sequences;
+                // No record may lie in two parts.
+                if first == end
+                    && deadline.is_none_or(|deadline| summary.received_at > deadline)
+                    && deadline.replace(summary.received_at.saturating_add(MAX_EXTENT_SPAN_NS)).is_some()
+                {
+                    let sequences = SequenceRange::new(unit.sequences.first, first - 1);
+                    let part = Unit::new(unit.stream, unit.branch, sequences, unit.generation);
+                    parts.push(Unit { plan: unit.plan.clone(), receipt: unit.receipt, ..part });
+                    unit.sequences.first = first;
+                }
+                end = end.max(last + 1);
+            }
+        }
+        // The extent is declared as replaced with its last part.
+        parts.push(unit);
+        Ok(parts)
     }
 
     /// Returns the hot ranges of a fork for which every rule has expired, and whose sequences the archive has on other branches.
@@ -294,6 +352,9 @@ impl PassPlanner {
                 }
             }
         }
+        if let Some(plan) = &plan {
+            hot_ranges.extend(self.list_overtaking_ranges(stream, plan, &hot_ranges).await?);
+        }
         if plan.as_ref().is_some_and(|plan| plan.can_date) {
             hot_ranges.extend(self.list_undated_ranges(stream, &hot_ranges).await?);
         }
@@ -310,6 +371,31 @@ impl PassPlanner {
             }
         }
         Ok(units)
+    }
+
+    /// Returns the hot blocks of `stream` outside `moved_ranges` that `plan` has expired, although a later block precedes them.
+    async fn list_overtaking_ranges(
+        &self,
+        stream: StreamKey,
+        plan: &StreamPlan,
+        moved_ranges: &[(u32, SequenceRange)],
+    ) -> Result<Vec<(u32, SequenceRange)>, ArchiveError> {
+        let cutoff = plan.expiry.get_ranges().iter().map(|ranges| ranges.received_before).max();
+        let (Some(cutoff), mut ranges) = (cutoff, Vec::new()) else { return Ok(Vec::new()) };
+        let mut due = None;
+        for (branch, sequences) in self.node.store.list_hot_ranges(&stream, Timestamp::MAX).await? {
+            let mut expired = plan.expiry.list_sequences().intersect(&SequenceSet::from_iter([sequences]));
+            moved_ranges.iter().filter(|moved| moved.0 == branch).for_each(|moved| expired.remove(moved.1));
+            if !expired.is_empty() && due.is_none() {
+                due = Some(SequenceSet::from_iter(self.node.list_due_hot_ranges(&stream, cutoff).await?));
+            }
+            // A unit has whole blocks, also where a hold keeps a part of one.
+            let blocks = due.iter().flat_map(SequenceSet::get_ranges).filter(|range| expired.overlaps(**range));
+            let mut blocks = SequenceSet::from_iter(blocks.filter_map(|range| range.intersect(&sequences)));
+            moved_ranges.iter().filter(|moved| moved.0 == branch).for_each(|moved| blocks.remove(moved.1));
+            ranges.extend(blocks.get_ranges().iter().map(|&range| (branch, range)));
+        }
+        Ok(ranges)
     }
 
     /// Returns the hot blocks of `stream` outside `moved_ranges` that have no receipt. Only an extent has a date, so they

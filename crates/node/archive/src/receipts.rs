@@ -1,7 +1,7 @@
 //! Dates the records that were received while no two clocks agreed, by the time at which they were first written to
 //! an extent. The receipt of a later sequence is no bound, because live records overtake backlog.
 
-use cbb_format::{NANOSECONDS_PER_SECOND, StoredRecord, Summary, Timestamp};
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, StoredRecord, Summary, Timestamp};
 
 /// The bits of a policy tag from this one on are the date of an extent without a confirmed receipt, or 0.
 pub(crate) const DATE_SHIFT: u32 = 35;
@@ -27,9 +27,19 @@ pub(crate) fn get_receipt(summary: &Summary, policy_tag: u64) -> Timestamp {
     get_confirmed(summary).unwrap_or_else(|| decode_date(policy_tag))
 }
 
-/// Returns the time from which each of `records` ages: its receipt, or else `unit_receipt`.
-pub(crate) fn list_receipts(records: &[StoredRecord], unit_receipt: Timestamp) -> Vec<Timestamp> {
-    records.iter().map(|record| get_confirmed(record.get_summary()).unwrap_or(unit_receipt)).collect()
+/// Returns the time from which each of `records` ages: its receipt, or else `unit_receipt`, which dates the extents
+/// with `unit_sequences`. A record with further entries is a hot one that repeats some of theirs, and has no date yet.
+pub(crate) fn list_receipts(
+    records: &[StoredRecord],
+    unit_sequences: SequenceRange,
+    unit_receipt: Timestamp,
+) -> Vec<Timestamp> {
+    let get_date = |sequences| match unit_sequences.intersect(&sequences) == Some(sequences) {
+        true => unit_receipt,
+        false => Timestamp::MAX,
+    };
+    let summaries = records.iter().map(StoredRecord::get_summary);
+    summaries.map(|summary| get_confirmed(summary).unwrap_or_else(|| get_date(summary.range.sequences))).collect()
 }
 
 fn get_confirmed(summary: &Summary) -> Option<Timestamp> {

@@ -55,6 +55,11 @@ pub struct RetentionPlan {
     pub losses: BTreeMap<ChainId, SequenceSet>,
     /// The chains that follow another of their robot, and whose start no enrolment dates.
     pub restarted_chains: std::collections::BTreeSet<ChainId>,
+    /// The robots that have been suspended. The start of their last boot shows that no boot has followed a suspension.
+    pub suspended_robots: BTreeSet<RobotId>,
+    /// The pass moves all hot records of the chains of these erasures. A replica frees only whole blocks, and its block
+    /// with an erased payload can have later records.
+    pub purged_erasures: BTreeSet<u64>,
 }
 
 /// Cutoffs for the events that a robot has recorded in some of its sites.

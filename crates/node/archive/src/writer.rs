@@ -132,7 +132,7 @@ impl ObjectWriter {
             let (unit, mut latest_receipt) = (&page.unit, None);
             let run_ends = count_run_ends(records.iter().map(|record| record.get_summary().range));
             if let Some(plan) = &unit.plan {
-                let receipts = list_receipts(&records, unit.receipt);
+                let receipts = list_receipts(&records, unit.sequences, unit.receipt);
                 latest_receipt = receipts.iter().copied().max();
                 if unit.deleted.is_none() {
                     (records, page.counts) =

@@ -10,7 +10,7 @@ use cbb_storage::{ExpiredHead, Priority, Store};
 use parking_lot::Mutex;
 
 use crate::passes::archive_records;
-use crate::retention::{DAY_NS, create_plan, open_memory_node_in, set_receipt};
+use crate::retention::{DAY_NS, create_plan, list_runs, open_memory_node_in, set_receipt};
 use crate::single_node::SingleShard;
 
 struct TestNode {
@@ -293,4 +293,85 @@ async fn copy_of_deleted_entries_is_not_released_as_another_branch() {
         node.apply_plan(create_plan(chain.time + DAY_NS)).await;
         assert_eq!(node.find_payloads(&chain.stream).await[1], None, "received_at={received_at}");
     }
+}
+
+/// Release 0.1.0 wrote a stream's whole hot history as one extent. A hot block with the receipts of several days does too.
+#[tokio::test(start_paused = true)]
+async fn headers_of_an_extent_of_many_days_expire_by_the_day_of_their_receipt() {
+    let (chain, set) = (TestChain::generate(0, 300), Arc::<Mutex<ExpirySet>>::default());
+    let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+    let get_time = |day: u64| chain.time + day as i64 * DAY_NS;
+    let build_record =
+        |index: u64| set_receipt(chain.build_record(100 * index, 100 * index + 99), get_time(10 * index));
+    store.insert((0..3).map(build_record).collect(), Priority::Live).await.unwrap();
+    archive_records(&store, &archive, Vec::new()).await;
+    assert_eq!(store.list_extents(&chain.stream).await.unwrap().len(), 1);
+    let node = TestNode { store, archive, set };
+    for _ in 0..2 {
+        node.apply_plan(create_plan(get_time(15))).await;
+    }
+    assert_eq!(list_runs(&node.store, &chain, StoredRecord::is_tombstone).await, [(0, 198)]);
+    assert_eq!(node.find_payloads(&chain.stream).await, [Some((200, 299)); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn primary_restores_only_the_unexpired_payloads_of_redacted_records() {
+    for is_archived in [false, true] {
+        let (mut chain, set) = (TestChain::new(0), Arc::<Mutex<ExpirySet>>::default());
+        (1..100).for_each(|index| _ = chain.append_event("lidar", vec![index]));
+        let mut plan =
+            RetentionPlan { type_cutoffs: [("lidar".into(), chain.time + DAY_NS)].into(), ..Default::default() };
+        let other_history = TestNode::open(&chain, Arc::default()).await;
+        other_history.apply_plan(plan.clone()).await;
+        plan.held_sequences.insert(chain.stream.chain, SequenceSet::from_iter([SequenceRange::new(45, 45)]));
+        TestNode::open(&chain, set.clone()).await.apply_plan(plan).await;
+
+        let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+        store.insert(read_stream(&other_history.store, &chain.stream).await.unwrap(), Priority::Bulk).await.unwrap();
+        if is_archived {
+            archive_records(&store, &archive, Vec::new()).await;
+        }
+        let missing = archive.find_missing_payloads(&chain.stream, SequenceRange::ALL).await.unwrap();
+        assert_eq!(missing, (SequenceSet::from_iter([SequenceRange::new(40, 49)]), None));
+        assert!(archive.restore_payloads(chain.stream, chain.build_records(7)).await.unwrap());
+        let node = TestNode { store, archive, set };
+        assert_eq!(node.find_payloads(&chain.stream).await, [Some((40, 49)); 2], "is_archived={is_archived}");
+    }
+}
+
+/// A robot that has lost its acknowledgements resends archived entries in one segment with its backlog.
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_record_does_not_age_from_the_extent_that_it_overlaps() {
+    let (mut chain, set) = (TestChain::new(0), Arc::<Mutex<ExpirySet>>::default());
+    (1..100).for_each(|index| _ = chain.append_event("lidar", vec![index]));
+    let cluster = SingleShard { expiry_set: set.clone(), ..Default::default() };
+    cluster.confirmed_time.set(chain.time + 9 * DAY_NS).unwrap();
+    let (store, archive) = open_memory_node_in(cluster).await;
+    let later = set_receipt(chain.build_record(30, 59), chain.time + DAY_NS / 2);
+    archive_records(&store, &archive, vec![chain.build_record(0, 29), later]).await;
+    store.insert(vec![set_receipt(chain.build_record(50, 99), i64::MAX)], Priority::Live).await.unwrap();
+    let node = TestNode { store, archive, set };
+    for (cutoff, expected) in
+        [(DAY_NS / 4, Some((30, 99))), (DAY_NS, Some((60, 99))), (DAY_NS, Some((60, 99))), (10 * DAY_NS, None)]
+    {
+        let type_cutoffs = [("lidar".into(), chain.time + cutoff)].into();
+        node.apply_plan(RetentionPlan { type_cutoffs, ..Default::default() }).await;
+        assert_eq!(node.find_payloads(&chain.stream).await[1], expected, "cutoff={cutoff}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pass_counts_and_removes_the_live_payloads_that_overtook_a_backlog() {
+    let (mut chain, set) = (TestChain::new(0), Arc::<Mutex<ExpirySet>>::default());
+    (1..100).for_each(|index| _ = chain.append_event("lidar", vec![index]));
+    let (store, archive) = open_memory_node_in(SingleShard { expiry_set: set.clone(), ..Default::default() }).await;
+    for record in [chain.build_record(60, 99), set_receipt(chain.build_record(0, 59), chain.time + 9 * DAY_NS)] {
+        store.insert(vec![record], Priority::Live).await.unwrap();
+        store.flush().await.unwrap();
+    }
+    let node = TestNode { store, archive, set };
+    let plan = RetentionPlan { type_cutoffs: [("lidar".into(), chain.time + DAY_NS)].into(), ..Default::default() };
+    let preview = node.archive.apply_retention(plan.clone(), true, |_| ()).await.unwrap();
+    assert_eq!([preview, node.apply_plan(plan).await].map(|report| report.expiry.redacted_events), [40; 2]);
+    assert_eq!(node.find_payloads(&chain.stream).await, [Some((1, 59)); 2]);
 }

@@ -388,6 +388,9 @@ async fn plan_holds(node: &Node, state: &Arc<ControlState>) -> RetentionPlan {
         exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
         losses: losses::list_chain_losses(state),
         restarted_chains: state.robots.iter().flat_map(|robot| iter_restarted_chains(robot)).collect(),
+        suspended_robots: (state.robots.iter().map(|robot| robot.id))
+            .filter(|robot| state.was_suspended(*robot, i64::MIN, i64::MAX))
+            .collect(),
         ..RetentionPlan::default()
     };
     for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
