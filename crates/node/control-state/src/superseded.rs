@@ -128,6 +128,8 @@ impl ControlState {
         let generations = self.tables.expiry_generation..tables.expiry_generation;
         commands.extend(generations.map(|_| Command::Table(TableCommand::RequestExpiry)));
         commands.extend(self.list_expiry_commands(superseded));
+        // The first evaluation of each erasure replaces these, so they precede it.
+        commands.extend(crate::create_expiry_commands(None, &self.list_missing_pending_erasures(superseded)));
         commands.extend(self.list_erasure_commands(superseded));
         commands
     }

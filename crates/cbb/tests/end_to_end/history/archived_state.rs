@@ -1,5 +1,6 @@
 //! The control state and the audit log after a restore or a rollback.
 
+mod erasures;
 mod gaps;
 mod revocations;
 mod warnings;

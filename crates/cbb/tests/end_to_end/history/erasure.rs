@@ -116,6 +116,92 @@ async fn applies_to_later_uploads_and_to_tables() {
 }
 
 #[tokio::test]
+async fn applies_to_the_later_upload_of_a_retired_robot() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("robot retire cart").await.assert_success();
+    let (start, backlog) = (Timestamp::now() + jiff::SignedDuration::from_secs(1), create_few_events("camera"));
+    wait_until("the window has started", async || (Timestamp::now() > start).then_some(())).await;
+    record_with(&cluster, "cart", "--offline", &backlog).await;
+    let selection = format!("--site plant --from {start} --to {} --robot cart", Timestamp::now());
+
+    assert_eq!(erase(&cluster, &selection).await["pending_robots"], json!(["cart"]));
+    record_with(&cluster, "cart", "", &[]).await;
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["camera"; 5]);
+    assert_eq!(list_served_types(&cluster, &selection).await, [""; 0]);
+    wait_until("the backlog is purged", async || find_copies(&cluster, &backlog).is_empty().then_some(())).await;
+}
+
+#[tokio::test]
+async fn applies_to_the_later_upload_of_a_replaced_directory() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("robot enroll cart --site plant --replace --robot-dir spare").await.assert_success();
+    let mut successor = RunningAgent::start(&cluster, "spare", "");
+    successor.save_event(json!({"type": "brake"})).await;
+    let (start, backlog) = (Timestamp::now() + jiff::SignedDuration::from_secs(1), create_few_events("camera"));
+    wait_until("the window has started", async || (Timestamp::now() > start).then_some(())).await;
+    record_with(&cluster, "cart", "--offline", &backlog).await;
+    let selection = format!("--site plant --from {start} --to {} --type camera", Timestamp::now());
+    let is_covered = async || (run_query(&cluster, &selection).await["covered"] == json!(["cart"])).then_some(());
+    wait_until("the successor covers the window", is_covered).await;
+    successor.finish().await;
+
+    erase(&cluster, &selection).await;
+    crate::robot_session::run_agent(&cluster, "cart", "", "").await;
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["camera"; 5]);
+    assert_eq!(list_served_types(&cluster, &selection).await, [""; 0]);
+    wait_until("the backlog is purged", async || find_copies(&cluster, &backlog).is_empty().then_some(())).await;
+}
+
+/// The primary has archived the frames alone, and each other replica has them in one block with a later record.
+#[tokio::test]
+async fn removes_the_payloads_from_a_hot_block_that_the_archive_covers_in_part() {
+    let settings = format!("{DIRECTORY_ARCHIVE}[storage]\nmax_log_age_ms = 3600000\n");
+    let (cluster, start) = (start_with_robots(&settings, &["cart"]).await, Timestamp::now());
+    let (frames, mut agent) = (create_few_events("camera"), RunningAgent::start(&cluster, "cart", ""));
+    for frame in &frames {
+        agent.save_event(frame.clone()).await;
+    }
+    let selection = format!("--site plant --from {start} --to {} --type camera", Timestamp::now());
+    // A restart ends the blocks of that node alone.
+    let placement = cluster.run("placement --format json").await.parse_json();
+    let primary = placement["shards"][0]["replicas"][0].as_str().unwrap();
+    let index = primary.strip_prefix("node-").unwrap().parse::<usize>().unwrap() - 1;
+    cluster.nodes.stop_node(index).await.unwrap();
+    cluster.nodes.start_node(index).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    crate::investigation::wait_for_event_age(&cluster, "--type camera", 20).await;
+    agent.save_event(json!({"type": "brake"})).await;
+    agent.finish().await;
+    cluster.run("archive run --older-than 10s").await.assert_success();
+
+    erase(&cluster, &selection).await;
+    assert_eq!(find_copies(&cluster, &frames), Vec::<PathBuf>::new());
+}
+
+#[tokio::test]
+async fn removes_the_payloads_from_an_object_that_the_halves_of_a_split_shard_share() {
+    let (cluster, start) = (start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await, Timestamp::now());
+    let frames = create_few_events("camera");
+    record_with(&cluster, "cart", "", &frames).await;
+    record_with(&cluster, "door", "", &create_few_events("camera")).await;
+    let selection = close_window(&cluster, start, &["cart", "door"]).await;
+    archive_everything(&cluster).await;
+    cluster.run("placement --min-shard-load 100 --max-shard-load 100").await.assert_success();
+    wait_until("the shard has split", async || {
+        let placement = cluster.run("placement --format json").await.parse_json();
+        (placement["shards"].as_array().unwrap().len() == 2).then_some(())
+    })
+    .await;
+    cluster.nodes.wait_until_ready().await.unwrap();
+    super::identity::wait_until_healthy(&cluster).await;
+    assert!(!find_copies(&cluster, &frames).is_empty());
+    erase(&cluster, &format!("{selection} --robot cart --type camera")).await;
+    assert_eq!(find_copies(&cluster, &frames), Vec::<PathBuf>::new());
+}
+
+#[tokio::test]
 async fn applies_to_the_later_upload_of_a_suspended_robot() {
     let cluster = start_with_robots(NO_ARCHIVE, &["cart", "door"]).await;
     record_with(&cluster, "cart", "", &[]).await;

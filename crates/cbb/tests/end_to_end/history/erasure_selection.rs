@@ -183,3 +183,30 @@ async fn next_leader_purges_what_its_predecessor_has_erased() {
     restart_nodes(&cluster, |_| ()).await;
     wait_for_purge(&cluster, &second).await;
 }
+
+/// A part of the window starts over 4,096 entries after the pose of `door`, which is therefore `unlocated` in that part.
+#[tokio::test]
+async fn area_that_exceeds_the_query_memory_spares_a_robot_that_was_elsewhere() {
+    let cluster = start_with_robots(&format!("{NO_ARCHIVE}[query]\nmemory_mib = 8\n"), &["cart", "door"]).await;
+    let create_pose = |x: f64| json!({"type": "pose", "pose": {"x": x, "y": 0.0, "heading": 0.0}});
+    let mut door = RunningAgent::start(&cluster, "door", "");
+    door.save_event(create_pose(100.0)).await;
+    record_with(&cluster, "cart", "", &[create_pose(0.0)]).await;
+    let start = Timestamp::now();
+    door.save_event(create_pose(100.0)).await;
+    door.finish().await;
+    let frame = json!({"type": "camera", "payload": "frame"});
+    record_with(&cluster, "door", "", &[vec![json!({"type": "status"}); 5000], vec![frame.clone()]].concat()).await;
+    // The window is halved by time only if it is longer than 10 s.
+    let half = Timestamp::now().duration_since(start).max(SignedDuration::from_secs(6));
+    record_with(&cluster, "cart", "", &[vec![frame; 50_000], vec![create_pose(0.0)]].concat()).await;
+    wait_for_time(start + 2 * half + SignedDuration::from_secs(1)).await;
+    let window = format!("--site plant --from {start} --to {}", Timestamp::now());
+    record_with(&cluster, "door", "", &[create_pose(100.0)]).await;
+    close_window(&cluster, start, &["cart", "door"]).await;
+    let selection = format!("{window} --near 0,0,5 --type camera");
+    assert_eq!(run_query(&cluster, &selection).await["elsewhere"], json!(["door"]));
+
+    assert_eq!(erase(&cluster, &selection).await["robots"], json!({"cart": 50_000}));
+    assert_eq!(list_served_types(&cluster, &format!("{window} --robot door --type camera")).await, ["camera"]);
+}

@@ -49,7 +49,8 @@ impl ControlState {
 
     /// Returns the commands that defer what only `other` has expired or deferred. Nothing is deleted while a gap is open.
     pub fn list_withholding_commands(&self, other: &Self) -> Vec<Command> {
-        let changes = self.expiry_set.list_missing_changes(&other.expiry_set);
+        let mut changes = self.expiry_set.list_missing_changes(&other.expiry_set);
+        changes.extend(self.list_missing_pending_erasures(other));
         [self.list_deferrals(&other.list_hold_times(), changes), self.list_inherited_deferrals(other)].concat()
     }
 

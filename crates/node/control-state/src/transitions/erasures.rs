@@ -38,6 +38,20 @@ impl ControlState {
         }
     }
 
+    /// Returns the changes that withhold what the erasures which only `other` has have still to decide.
+    pub(crate) fn list_missing_pending_erasures(&self, other: &Self) -> Vec<ExpiryChange> {
+        let mut changes = Vec::new();
+        if other.erasures.0.keys().all(|id| self.erasures.0.contains_key(id)) {
+            return changes;
+        }
+        for chain in other.robots.iter().flat_map(|robot| &robot.chains).map(|chain| chain.id) {
+            let pending = other.expiry_set.get_chain(&chain).get_pending_erasures().iter();
+            let missing = pending.filter(|pending| !self.erasures.0.contains_key(&pending.erasure_id));
+            changes.extend(missing.map(|pending| ExpiryChange::SetPendingErasure { chain, pending: pending.clone() }));
+        }
+        changes
+    }
+
     /// Returns the commands that add the erasures which only `superseded` has. This history evaluates them again.
     pub(crate) fn list_erasure_commands(&self, superseded: &Self) -> Vec<Command> {
         let missing = superseded.erasures.iter().filter(|(old, _)| !self.erasures.0.contains_key(&old.id));

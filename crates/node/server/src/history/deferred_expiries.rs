@@ -120,8 +120,15 @@ async fn decide_changes(node: &Node, state: &Arc<ControlState>, known_holds: &Ho
     }
     let deferred = Vec::from_iter(chains.into_iter().flat_map(|(_, changes)| changes.iter().cloned()));
     for changes in Vec::from_iter(split_changes(&deferred)) {
-        let (committed, remainder): (Vec<_>, Vec<_>) =
+        let (mut committed, remainder): (Vec<_>, Vec<_>) =
             changes.iter().map(|change| split_change(change, kept.get(&change.get_chain()))).unzip();
+        // An erasure that an import has brought back sets its pending entries itself.
+        committed.retain(|change| match change {
+            ExpiryChange::SetPendingErasure { pending, .. } => {
+                state.erasures.iter().all(|(erasure, _)| erasure.id != pending.erasure_id)
+            }
+            _ => true,
+        });
         let remainder = Vec::from_iter(remainder.into_iter().flatten());
         if remainder == changes && remainder_holds == *known_holds {
             continue;

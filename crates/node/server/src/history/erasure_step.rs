@@ -1,6 +1,6 @@
 //! The steps of an erasure that each node runs on its own files.
 
-use cbb_archive::ArchiveError;
+use cbb_archive::{ArchiveError, RetentionPlan};
 use cbb_expiry::ErasedRanges;
 use cbb_format::{DecodedSegment, FormatError, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
@@ -16,8 +16,10 @@ pub(crate) const PAGE_BYTES: usize = 4 << 20;
 pub(crate) enum ErasureStep {
     /// Fails if a rewrite could not start.
     Check,
-    /// Rewrites the shards that the node writes from the expiry set.
-    Rewrite,
+    /// Ends the node's hot blocks, so that the next rewrite of their primary has all of their records.
+    Flush,
+    /// Rewrites the shards that the node writes from the expiry set, for the erasures with these ids.
+    Rewrite(Vec<u64>),
     /// Frees the replaced copies, and fails if the node can still read a payload of the erasures with these ids.
     Release(Vec<u64>),
 }
@@ -29,8 +31,9 @@ pub(crate) async fn run_step(node: &Node, step: ErasureStep) -> Result<(), Archi
     let state = node.control.get_state();
     match step {
         ErasureStep::Check => archive.check_identity().await,
-        ErasureStep::Rewrite => {
-            let plan = plan_holds(node, &state).await;
+        ErasureStep::Flush => Ok(node.store.flush().await?),
+        ErasureStep::Rewrite(ids) => {
+            let plan = RetentionPlan { purged_erasures: ids.into_iter().collect(), ..plan_holds(node, &state).await };
             archive.apply_retention(plan, false, |_| ()).await.map(drop)
         }
         ErasureStep::Release(ids) => {
@@ -56,8 +59,15 @@ pub(crate) async fn check_payloads_absent(
     while let Some(first) = next_sequence {
         let sequences =
             SequenceSet::from_iter([SequenceRange { first, ..SequenceRange::ALL }]).intersect(&ranges.sequences);
-        let (page, ranges) = (node.store.read_selected_records(&stream, sequences, PAGE_BYTES).await?, ranges.clone());
+        let (mut page, ranges) =
+            (node.store.read_selected_records(&stream, sequences.clone(), PAGE_BYTES).await?, ranges.clone());
         next_sequence = page.next_sequence;
+        // That read returns the archive's copy of a record that a hot block also has.
+        let last = next_sequence.map_or(SequenceRange::ALL.last, |next| next - 1);
+        let read_sequences = sequences.intersect(&SequenceSet::from_iter([SequenceRange::new(first, last)]));
+        for &range in read_sequences.get_ranges() {
+            page.records.extend(node.store.read_hot_records(&stream, range, usize::MAX).await?.records);
+        }
         let result =
             node.platform.run_blocking(WorkClass::Background, move || find_payload(&page.records, &ranges)).await;
         if let Some(sequence) = result.map_err(|error| ArchiveError::Retention(error.to_string()))? {

@@ -14,9 +14,18 @@ const MIN_SLICE_NS: u64 = 100_000_000;
 /// window saves little.
 const SHORT_SLICE_NS: u64 = 10 * NANOSECONDS_PER_SECOND as u64;
 
+/// No entry has this type, so a query of it reads only the coverage and the locations.
+pub(super) const UNUSED_TYPE: &str = "cbb.none";
+
+/// Whether `slice` only finds the robots of its area.
+fn is_locating(slice: &Selection) -> bool {
+    slice.has_area() && slice.types == [UNUSED_TYPE]
+}
+
 /// Divides a selection by time and by robots.
 ///
-/// An area selects a robot for the whole window, so the robots that it selects in a part of that are queried again by name.
+/// An area selects a robot for the whole window, and a part of that can select others, whose last pose is far back. So a
+/// query of the whole window without events finds the robots, which are then queried by name.
 pub(super) struct SlicedQuery<'a> {
     node: &'a Node,
     selection: Selection,
@@ -61,12 +70,17 @@ impl<'a> SlicedQuery<'a> {
     /// Returns smaller selections that together equal `slice`, or none if it cannot be divided.
     fn split_slice(&self, slice: &Selection) -> Vec<Selection> {
         let (robots, length_ns) = (self.list_robots(slice), slice.from.abs_diff(slice.to));
-        if robots.len() > 1 && length_ns <= SHORT_SLICE_NS {
+        if robots.len() > 1 && (length_ns <= SHORT_SLICE_NS || is_locating(slice)) {
             let chunks = robots.chunks(robots.len().div_ceil(2).min(Selection::MAX_NAMES));
             chunks.map(|robots| Selection { robots: robots.to_vec(), ..slice.clone() }).collect()
-        } else if length_ns > MIN_SLICE_NS {
+        } else if length_ns > MIN_SLICE_NS && !is_locating(slice) {
             let middle = slice.from.midpoint(slice.to);
-            vec![Selection { to: middle, ..slice.clone() }, Selection { from: middle, ..slice.clone() }]
+            let mut parts =
+                vec![Selection { to: middle, ..slice.clone() }, Selection { from: middle, ..slice.clone() }];
+            if slice.has_area() && slice.window() == self.selection.window() {
+                parts.push(Selection { types: vec![UNUSED_TYPE.to_owned()], ..slice.clone() });
+            }
+            parts
         } else {
             Vec::new()
         }
@@ -85,7 +99,7 @@ impl<'a> SlicedQuery<'a> {
                 result = queries.run_query(slice.clone()).await;
             }
             let result = result.map_err(|error| error.to_string())?;
-            if slice.window() != self.selection.window() && slice.has_area() {
+            if is_locating(&slice) {
                 self.selected_robots.extend(result.get_answer().get_summary().selected.iter().cloned());
             }
             return Ok(Some(result));

@@ -20,14 +20,12 @@ use crate::Node;
 use crate::history::holds::protect_hold;
 use crate::history::losses::list_chain_losses;
 use crate::history::pause::may_delete_unattended;
-use crate::history::sliced_query::SlicedQuery;
+use crate::history::sliced_query::{SlicedQuery, UNUSED_TYPE};
 use crate::node_state::history::WaitCause;
 use crate::operations::lineage::check_deletion;
 
 /// A new hold or case fails a commit. This many evaluations are tried.
 const MAX_ATTEMPTS: usize = 5;
-/// No entry has this type, so a query of it reads only the coverage.
-const UNUSED_TYPE: &str = "cbb.none";
 
 /// The result of one evaluation.
 pub(super) struct Decision {
@@ -102,7 +100,7 @@ async fn select_events(
     while let Some(result) = slices.run_next_confirmed().await? {
         let (summary, slice) = (result.get_answer().get_summary(), &result.get_answer().get_header().selection);
         incomplete_robots.extend(list_incomplete_robots(summary)?);
-        // The robots that an area selects in a part of the window are queried again by name.
+        // If an area is divided by time, its robots are queried again by name.
         let has_results = summary.event_count > 0 && (!slice.has_area() || slice.window() == selection.window());
         if has_results && events.holds.is_empty() {
             events.holds = evaluate_holds(node, state).await;
@@ -207,7 +205,10 @@ pub(super) async fn decide_erasure(
     let evaluated_ids = BTreeSet::from_iter(evaluated_robots.iter().map(|robot| robot.id));
     // A robot that has left the site before the window is updated too, which removes what was pending.
     for robot in updated_robots {
-        let is_incomplete = evaluated_ids.contains(&robot.id) && incomplete_robots.contains(&robot.name);
+        // A query does not expect a retired robot, but its uploads are still accepted.
+        let is_retired = robot.retired_at.is_some_and(|time| time <= window.latest);
+        let is_incomplete =
+            evaluated_ids.contains(&robot.id) && (is_retired || incomplete_robots.contains(&robot.name));
         let subjects = named_robots.iter().filter(|_| !named_robots.contains(&robot.name));
         let subjects = Vec::from_iter(subjects.map(|name| NameHash::new(name)));
         // Its backlog can decide on the events of others.
@@ -222,6 +223,12 @@ pub(super) async fn decide_erasure(
                 .flat_map(|set| set.get_ranges())
                 .for_each(|range| sequences.insert(*range));
             is_pending |= !sequences.is_empty();
+            // Nor does a query expect the old directory of a robot that has a later chain.
+            if evaluated_ids.contains(&robot.id) && robot.chains.last().is_some_and(|last| last.id != chain) {
+                let saved = events.saved.get(&chain).cloned().unwrap_or_default();
+                let unsaved = SequenceSet::from_iter([SequenceRange::ALL]).subtract(&saved);
+                unsaved.get_ranges().iter().for_each(|range| sequences.insert(*range));
+            }
             let (erasure_id, types, subjects, enrolled_at) =
                 (erasure.id, events.types.clone(), subjects.clone(), robot.enrolled_at);
             let pending =

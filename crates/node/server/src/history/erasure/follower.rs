@@ -57,10 +57,17 @@ fn list_watched_robots(
         robots.iter().filter(|robot| robot.chains.iter().any(|chain| chain.registered_at >= evaluation.started_at));
     let is_forked =
         |id: &RobotId| state.findings.iter_robot(*id).any(|record| record.finding.kind == FindingKind::Fork);
-    let watched = robots
-        .iter()
-        .map(|robot| robot.id)
-        .filter(|id| evaluation.pending_robots.contains(id) || declaring_robots.contains(id) || is_forked(id));
+    let has_pending_chain = |id: &RobotId| {
+        let chains = state.robots.get(*id).into_iter().flat_map(|robot| &robot.chains);
+        let mut pending = chains.flat_map(|chain| state.expiry_set.get_chain(&chain.id).get_pending_erasures());
+        pending.any(|pending| pending.erasure_id == erasure.id)
+    };
+    let watched = robots.iter().map(|robot| robot.id).filter(|id| {
+        evaluation.pending_robots.contains(id)
+            || declaring_robots.contains(id)
+            || is_forked(id)
+            || has_pending_chain(id)
+    });
     Some([restarted.map(|robot| robot.id).collect(), watched.collect()])
 }
 

@@ -45,7 +45,14 @@ pub(super) async fn purge_payloads(node: &Node, ids: Vec<u64>) -> Vec<String> {
     let purge_records = async {
         let mut errors = Vec::new();
         for _ in 0..MAX_ROUNDS {
-            let [rewrite_errors, _] = run_on_all_nodes(node, ErasureStep::Rewrite).await;
+            let [mut rewrite_errors, _] = run_on_all_nodes(node, ErasureStep::Flush).await;
+            // The halves of a split shard share objects. One half copies its extents only once the other has replaced some.
+            let state = node.control.get_state();
+            let has_split = state.shards.iter().any(|shard| !state.list_shard_ancestors(shard.id).is_empty());
+            for _ in 0..1 + usize::from(has_split) {
+                let [errors, _] = run_on_all_nodes(node, ErasureStep::Rewrite(ids.clone())).await;
+                rewrite_errors.extend(errors);
+            }
             let [release_errors, silent_nodes] = run_on_all_nodes(node, ErasureStep::Release(ids.clone())).await;
             let has_failed = !rewrite_errors.is_empty() || !release_errors.is_empty();
             errors = [rewrite_errors, release_errors, silent_nodes].concat();
