@@ -22,6 +22,7 @@ An idle robot saves only heartbeats, whose interval can be an hour, so the robot
 Only the robot can measure its latency. It reports one mean every 10 s, in the write of a time request. A histogram for each robot would give
 percentiles of events, but an operator looks for a slow site or a slow robot, which the median and the maximum among robots show.
 
-## Not detected
+## A stalled backlog
 
-A robot whose heartbeats arrive while its larger segments do not is not stalled by this rule. Its backlog grows in the status, and queries name it.
+The first rule missed a robot whose heartbeats arrive while its larger segments do not. A backlog that does not shrink is no evidence, because a storm or a site's budget
+makes robots wait for minutes, and a backlog can grow while it is uploaded. So only the time counts in which a node has given the robot credit, and a backlog segment on any replica resets it.

@@ -221,15 +221,16 @@ impl Robots {
             .filter(|robot| robot.keys.iter().any(|key| key.public_key == *public_key))
     }
 
-    /// Returns whether the robot called `genesis_name`, or a namesake, has the key with `id`.
-    pub fn has_named_key(&self, genesis_name: &str, id: KeyId) -> bool {
-        self.iter_namesakes(genesis_name).any(|robot| robot.get_key(id).is_some())
+    /// Returns the robot called `genesis_name`, or a namesake, that has the key with `id`. The key's owner comes first.
+    pub fn find_by_name_and_key(&self, genesis_name: &str, id: KeyId) -> Option<&Arc<Robot>> {
+        let robots = self.iter_namesakes(genesis_name).filter(|robot| robot.get_key(id).is_some());
+        robots.min_by_key(|robot| self.by_key.get(&id) != Some(&robot.id))
     }
 
-    /// Returns the robot in service that writes `chain` and has a key of the other robot `sender`, and that key.
-    /// Only an import gives one key to two robots.
+    /// Returns the robot that writes `chain` and has a key of the other robot `sender`, and that key.
+    /// Only an import gives one key to two robots. It retires the earlier one, whose machine can still be running.
     pub fn find_key_sharer(&self, sender: RobotId, chain: &ChainId) -> Option<(RobotId, KeyId)> {
-        let writer = self.get_by_chain(chain).filter(|writer| writer.id != sender && writer.retired_at.is_none())?;
+        let writer = self.get_by_chain(chain).filter(|writer| writer.id != sender)?;
         let shared_key = self.get(sender)?.keys.iter().rfind(|key| writer.get_key(key.id).is_some())?;
         Some((writer.id, shared_key.id))
     }

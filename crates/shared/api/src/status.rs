@@ -125,7 +125,7 @@ pub struct SiteStatus {
     pub backlog_events: u64,
     /// Their size.
     pub backlog_bytes: u64,
-    /// The connected robots of which nothing has been saved for two minutes.
+    /// The connected robots of which nothing, or none of the backlog, has been saved for two minutes.
     #[serde(default)]
     pub stalled_robot_count: usize,
     /// The names of the first few of those.

@@ -145,6 +145,21 @@ async fn copied_spool_leaves_a_chain_without_its_genesis_entry_to_the_robot_that
 }
 
 #[tokio::test]
+#[should_panic(expected = "the copy has taken the chain")]
+async fn known_issue_copied_spool_leaves_a_chain_without_its_key_entry_to_the_robot_that_sealed_it() {
+    let cluster = start_cluster(3).await;
+    wipe_spool(&cluster);
+    lose_boot(&cluster, &[ROTATE], &["offline"]).await;
+    enroll_robot(&cluster, "forklift").await;
+    std::fs::remove_dir_all(cluster.get_path("forklift/spool")).unwrap();
+    crate::robot_faults::copy_directory(&cluster.get_path("cart/spool"), &cluster.get_path("forklift/spool"));
+    run_agent(&cluster, "forklift", "--drain-timeout 150", "").await.assert_success();
+    run_boot(&cluster, "--drain-timeout 150", &["online"]).await;
+    let events = assert_types(&cluster, &["offline", "online"]).await;
+    assert!(events[1]["unsealed"] != true, "the copy has taken the chain: {events:?}");
+}
+
+#[tokio::test]
 async fn robot_uploads_a_claimed_chain_without_its_genesis_entry() {
     let cluster = start_cluster(3).await;
     wipe_spool(&cluster);

@@ -5,6 +5,7 @@ pub mod import;
 mod later_changes;
 mod node_keys;
 mod revocation_marks;
+mod shared_keys;
 mod surviving_disks;
 
 use std::os::unix::fs::PermissionsExt;

@@ -290,7 +290,11 @@ fn shared_key_moves_to_the_robot_whose_chain_is_sent_and_keeps_its_revocation() 
         assert_eq!(owner.keys[0].revocation.as_ref().unwrap().time, 30);
     }
     state.apply(Command::RetireRobot { robot, time: 40 }).unwrap();
-    assert_eq!(state.robots.find_key_sharer(earlier, &chain), None);
+    assert_eq!(
+        state.robots.find_key_sharer(earlier, &chain),
+        Some((robot, key)),
+        "a retired robot's backlog is accepted"
+    );
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod disputed_chains;
 mod holes;
 mod imported_records;
 mod live_loops;
+mod named_robots;
 mod pipeline;
 mod positions;
 mod proposals;

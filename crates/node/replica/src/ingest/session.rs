@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::captures::Captures;
 use super::live_loops::spawn_live_connection;
+use super::named_robots::select_named_robot;
 use super::pipeline::{Upload, UploadClass, UploadProcessor};
 use super::positions::{PresentedPosition, read_unknown_position};
 use super::redirection::{is_removed_replica, redirect_robot};
@@ -199,7 +200,7 @@ async fn authenticate(
     )
     .await;
     let state = server.node.control.get_state();
-    let Some(robot) = state.robots.get_by_public_key(&public_key) else {
+    let Some(mut robot) = state.robots.get_by_public_key(&public_key).cloned() else {
         stats::add(&server.node.stats.unknown_key_connections, 1);
         let detail = format!("a connection used public_key={public_key}, which is not enrolled");
         let finding = Finding {
@@ -219,23 +220,12 @@ async fn authenticate(
     };
     let has_name = matches!(hello, RobotMessage::Name(_));
     if let RobotMessage::Name(name) = &hello {
-        if !state.robots.has_named_key(name, public_key.get_id()) {
-            stats::add(&server.node.stats.unknown_key_connections, 1);
-            // The position shows the history that has enrolled the key under that name.
-            position.and_then(|bytes| PresentedPosition::new(&server.node.control, &public_key, bytes));
-            let cause = format!(
-                "key_id={} is enrolled for robot {:?}, not for the name in this robot's directory; restore `name` in \
-                 robot.toml if it was edited, or else import the disks of the cluster history that enrolled that name",
-                public_key.get_id(),
-                robot.name
-            );
-            return Err(create_error(io::ErrorKind::PermissionDenied, cause));
-        }
+        robot = select_named_robot(&server.node, robot, &public_key, name, position.as_deref()).await?;
         hello = read_message().await?;
     }
     match hello {
         RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => {
-            Ok(Greeting { robot: robot.clone(), lane, position, has_name })
+            Ok(Greeting { robot, lane, position, has_name })
         }
         RobotMessage::Hello { fleet, .. } => Err(create_error(
             io::ErrorKind::PermissionDenied,
@@ -273,8 +263,6 @@ struct Connection {
     has_received: AtomicBool,
     /// Whether the node, and not the robot, is the reason that no frame is being read.
     is_blocked: AtomicBool,
-    /// The robot's credit for backlog.
-    window_bytes: AtomicUsize,
     /// Whether a segment of the current turn has exceeded the site's budget.
     is_over_budget: AtomicBool,
     /// The backlog that has arrived since the last segment within that budget.
@@ -295,7 +283,6 @@ impl Connection {
             has_answered: Notify::new(),
             has_received: false.into(),
             is_blocked: false.into(),
-            window_bytes: 0.into(),
             is_over_budget: false.into(),
             excess_bytes: 0.into(),
             has_backlog_segment: Notify::new(),
@@ -350,7 +337,7 @@ impl Connection {
     }
 
     fn set_window(&self, window_bytes: usize) {
-        if self.window_bytes.swap(window_bytes, Ordering::Relaxed) != window_bytes {
+        if self.session.window_bytes.swap(window_bytes, Ordering::Relaxed) != window_bytes {
             self.session.send(NodeMessage::Credit { window_bytes: window_bytes as u32 }, 0);
         }
     }
@@ -474,7 +461,10 @@ impl Connection {
                         Lane::Live => {
                             hole_checker.check_undeclared_chains(&server.backlog_monitor, session, arrived_at)
                         }
-                        Lane::Backlog => self.charge_backlog(bytes.len(), is_prioritized).await,
+                        Lane::Backlog => {
+                            *session.backlog_received_at.lock() = Some(arrived_at);
+                            self.charge_backlog(bytes.len(), is_prioritized).await
+                        }
                     }
                     let (session, index) = (session.clone(), segment_count);
                     let event_loop_index = get_event_loop_index().unwrap_or(0);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cbb_control_state::ControlState;
@@ -34,6 +34,14 @@ pub struct ConnectedRobot {
     pub backlog_bytes: u64,
     /// The robot's latest report on an open connection, and its arrival.
     pub report: Option<(UploadReport, Instant)>,
+    /// Whether its agent is of a release that reports its heartbeat interval.
+    pub sends_reports: bool,
+    /// Whether it has credit on a backlog connection.
+    pub has_backlog_credit: bool,
+    /// The latest arrival of a backlog segment on an open connection.
+    pub backlog_received_at: Option<Instant>,
+    /// The latest declaration of entries that are not saved, on an open connection.
+    pub unsaved_declared_at: Option<Instant>,
 }
 
 /// A message for a robot. An answer to a segment releases that segment's cost from the connection.
@@ -60,6 +68,10 @@ pub(super) struct RobotSession {
     pub backlog_bytes: AtomicU64,
     /// The latest report and its arrival.
     pub report: Mutex<Option<(UploadReport, Instant)>>,
+    /// The robot's credit for backlog.
+    pub window_bytes: AtomicUsize,
+    pub backlog_received_at: Mutex<Option<Instant>>,
+    pub unsaved_declared_at: Mutex<Option<Instant>>,
 }
 
 impl RobotSession {
@@ -76,6 +88,9 @@ impl RobotSession {
             backlog_entries: 0.into(),
             backlog_bytes: 0.into(),
             report: Mutex::default(),
+            window_bytes: 0.into(),
+            backlog_received_at: Mutex::default(),
+            unsaved_declared_at: Mutex::default(),
         })
     }
 
@@ -171,6 +186,10 @@ impl SessionTable {
                     .max()?,
                 backlog_bytes: sessions.iter().map(|session| session.backlog_bytes.load(Ordering::Relaxed)).max()?,
                 report: sessions.iter().filter_map(|session| *session.report.lock()).max_by_key(|(_, time)| *time),
+                sends_reports: sessions.iter().any(|session| session.takes_captures),
+                has_backlog_credit: sessions.iter().any(|session| session.window_bytes.load(Ordering::Relaxed) > 0),
+                backlog_received_at: sessions.iter().filter_map(|session| *session.backlog_received_at.lock()).max(),
+                unsaved_declared_at: sessions.iter().filter_map(|session| *session.unsaved_declared_at.lock()).max(),
             })
         };
         robots.iter().filter_map(summarize).collect()

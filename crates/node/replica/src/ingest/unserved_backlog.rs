@@ -73,6 +73,11 @@ impl HoleChecker {
         session: &RobotSession,
         holdings: Holdings,
     ) -> bool {
+        let state = monitor.node.control.get_state();
+        // An agent without a name in its greeting has connected as the other owner of its key.
+        if state.robots.find_key_sharer(session.robot, &holdings.chain).is_some() {
+            return false;
+        }
         let backlog_entries = if holdings.backlog_bytes == 0 { 0 } else { holdings.held.get_count() };
         session.backlog_entries.store(backlog_entries, Ordering::Relaxed);
         session.backlog_bytes.store(holdings.backlog_bytes, Ordering::Relaxed);
@@ -84,7 +89,9 @@ impl HoleChecker {
         }
         let stream = StreamKey { robot: session.robot, chain: holdings.chain, class: StreamClass::Sealed };
         let stored = monitor.node.list_held_sequences(&stream);
-        let state = monitor.node.control.get_state();
+        if !holdings.held.subtract(&holdings.acknowledged).subtract(&stored).is_empty() {
+            *session.unsaved_declared_at.lock() = Some(Instant::now());
+        }
         let last_chain = state.robots.get(session.robot).and_then(|robot| robot.chains.last());
         let is_last_chain = last_chain.is_some_and(|chain| chain.id == holdings.chain);
         monitor.holes.check_declaration(Declaration {

@@ -32,6 +32,13 @@ pub(crate) struct UploadStatus {
     /// The time since the store last changed for the robot, if it has changed during `connected_duration`.
     save_age: Option<Duration>,
     heartbeat_interval: Duration,
+    /// Whether the robot is known to have something to save: it reports its heartbeat interval, or has declared unsaved
+    /// entries since the last save. An agent of 0.3.1 or earlier can be idle for an hour without a report.
+    is_save_expected: bool,
+    /// The time for which the robot has had credit on one node without sending a backlog segment.
+    unused_credit_duration: Duration,
+    /// The time since a backlog segment last arrived, if one has during `connected_duration`.
+    backlog_age: Option<Duration>,
     /// The age of the robot's report, and the latency in it.
     reported_latency: Option<(Duration, Duration)>,
 }
@@ -44,13 +51,21 @@ impl UploadStatus {
             connected_duration: self.connected_duration.max(other.connected_duration),
             save_age: self.save_age.into_iter().chain(other.save_age).min(),
             heartbeat_interval: self.heartbeat_interval.max(other.heartbeat_interval),
+            is_save_expected: self.is_save_expected || other.is_save_expected,
+            unused_credit_duration: self.unused_credit_duration.max(other.unused_credit_duration),
+            backlog_age: self.backlog_age.into_iter().chain(other.backlog_age).min(),
             reported_latency: self.reported_latency.into_iter().chain(other.reported_latency).min(),
         };
     }
 
-    /// Whether not even a heartbeat has been saved for [`STALL_TIMEOUT`].
+    /// Whether not even a heartbeat has been saved for [`STALL_TIMEOUT`], or no backlog has arrived for that long although
+    /// the robot had credit. The second happens on a path that carries only small packets.
     pub fn is_stalled(&self) -> bool {
-        self.save_age.unwrap_or(self.connected_duration) > STALL_TIMEOUT + self.heartbeat_interval
+        let save_age = self.save_age.unwrap_or(self.connected_duration);
+        let is_backlog_stalled = self.backlog.bytes > 0
+            && self.unused_credit_duration > STALL_TIMEOUT
+            && self.backlog_age.is_none_or(|age| age > STALL_TIMEOUT);
+        is_backlog_stalled || self.is_save_expected && save_age > STALL_TIMEOUT + self.heartbeat_interval
     }
 
     /// Returns the time from a seal to its acknowledgement, if the robot has reported it recently.
@@ -64,6 +79,57 @@ struct Progress {
     connected_at: Instant,
     sampled_at: Instant,
     saved_at: Option<Instant>,
+    unsaved_declared_at: Option<Instant>,
+    backlog_received_at: Option<Instant>,
+    /// The latest sample in which the robot had credit for backlog.
+    credited_at: Instant,
+    unused_credit_duration: Duration,
+}
+
+impl Progress {
+    fn new(store_version: u64, now: Instant) -> Self {
+        let (saved_at, unsaved_declared_at, backlog_received_at, unused_credit_duration) = Default::default();
+        Self {
+            store_version,
+            connected_at: now,
+            sampled_at: now,
+            saved_at,
+            unsaved_declared_at,
+            backlog_received_at,
+            credited_at: now,
+            unused_credit_duration,
+        }
+    }
+
+    fn add_sample(&mut self, robot: &ConnectedRobot, store_version: u64, now: Instant) -> UploadStatus {
+        let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
+        if std::mem::replace(&mut self.store_version, store_version) != store_version {
+            self.saved_at = Some(now);
+        }
+        self.unsaved_declared_at = self.unsaved_declared_at.max(robot.unsaved_declared_at);
+        if robot.backlog_received_at > self.backlog_received_at || now - self.credited_at > STALL_TIMEOUT {
+            self.backlog_received_at = self.backlog_received_at.max(robot.backlog_received_at);
+            self.unused_credit_duration = Duration::ZERO;
+        } else if robot.has_backlog_credit {
+            self.unused_credit_duration += elapsed;
+        }
+        if robot.has_backlog_credit {
+            self.credited_at = now;
+        }
+        let heartbeat_interval_ms = robot.report.map_or(0, |(report, _)| report.heartbeat_interval_ms);
+        UploadStatus {
+            backlog: Backlog { bytes: robot.backlog_bytes, events: robot.backlog_entries },
+            connected_duration: now - self.connected_at,
+            save_age: self.saved_at.map(|saved_at| now - saved_at),
+            heartbeat_interval: Duration::from_millis(heartbeat_interval_ms.into()),
+            is_save_expected: robot.sends_reports
+                || self.unsaved_declared_at > self.saved_at.or(Some(self.connected_at)),
+            unused_credit_duration: self.unused_credit_duration,
+            backlog_age: self.backlog_received_at.map(|received_at| now - received_at),
+            reported_latency: (robot.report)
+                .and_then(|(report, time)| Some((now - time, Duration::from_micros(report.latency_us?.into())))),
+        }
+    }
 }
 
 /// The progress of the robots that have been connected to this node within [`RECONNECT_TIMEOUT`].
@@ -78,22 +144,8 @@ impl ProgressTable {
         table.retain(|_, progress| now - progress.sampled_at < RECONNECT_TIMEOUT);
         let sample_robot = |robot: ConnectedRobot| {
             let store_version = store.get_robot_version(robot.robot);
-            let new_progress = Progress { store_version, connected_at: now, sampled_at: now, saved_at: None };
-            let progress = table.entry(robot.robot).or_insert(new_progress);
-            progress.sampled_at = now;
-            if std::mem::replace(&mut progress.store_version, store_version) != store_version {
-                progress.saved_at = Some(now);
-            }
-            let heartbeat_interval_ms = robot.report.map_or(0, |(report, _)| report.heartbeat_interval_ms);
-            let status = UploadStatus {
-                backlog: Backlog { bytes: robot.backlog_bytes, events: robot.backlog_entries },
-                connected_duration: now - progress.connected_at,
-                save_age: progress.saved_at.map(|saved_at| now - saved_at),
-                heartbeat_interval: Duration::from_millis(heartbeat_interval_ms.into()),
-                reported_latency: (robot.report)
-                    .and_then(|(report, time)| Some((now - time, Duration::from_micros(report.latency_us?.into())))),
-            };
-            (robot.robot, status)
+            let progress = table.entry(robot.robot).or_insert_with(|| Progress::new(store_version, now));
+            (robot.robot, progress.add_sample(&robot, store_version, now))
         };
         robots.into_iter().map(sample_robot).collect()
     }
@@ -105,7 +157,57 @@ mod tests {
 
     fn create_status(connected_seconds: u64, save_age_seconds: Option<u64>) -> UploadStatus {
         let save_age = save_age_seconds.map(Duration::from_secs);
-        UploadStatus { connected_duration: Duration::from_secs(connected_seconds), save_age, ..Default::default() }
+        UploadStatus {
+            connected_duration: Duration::from_secs(connected_seconds),
+            save_age,
+            is_save_expected: true,
+            ..Default::default()
+        }
+    }
+
+    /// Returns the status after 130 s, in which `update` sets the robot and the store's version every 5 s.
+    fn sample_robot(update: impl Fn(&mut ConnectedRobot, &mut u64, Instant)) -> UploadStatus {
+        let mut robot = ConnectedRobot {
+            robot: RobotId(1),
+            backlog_entries: 0,
+            backlog_bytes: 0,
+            report: None,
+            sends_reports: false,
+            has_backlog_credit: false,
+            backlog_received_at: None,
+            unsaved_declared_at: None,
+        };
+        let (start, mut store_version) = (Instant::now(), 0);
+        let mut progress = Progress::new(store_version, start);
+        let samples = (1..=26).map(|index| {
+            let now = start + Duration::from_secs(5 * index);
+            update(&mut robot, &mut store_version, now);
+            progress.add_sample(&robot, store_version, now)
+        });
+        Vec::from_iter(samples).pop().unwrap()
+    }
+
+    #[test]
+    fn robot_with_heartbeats_is_stalled_if_it_sends_no_backlog_despite_its_credit() {
+        let sample = |has_credit: bool, sends_backlog: bool| {
+            sample_robot(|robot, store_version, now| {
+                *store_version += 1;
+                (robot.backlog_bytes, robot.has_backlog_credit) = (3000, has_credit);
+                robot.backlog_received_at = sends_backlog.then_some(now);
+            })
+        };
+        assert!(!sample(false, false).is_stalled() && !sample(true, true).is_stalled());
+        let mut status = sample(true, false);
+        assert!(status.is_stalled());
+        status.merge(sample(true, true));
+        assert!(!status.is_stalled(), "the backlog goes to another replica");
+    }
+
+    #[test]
+    fn idle_agent_without_reports_is_stalled_only_if_it_declares_unsaved_entries() {
+        assert!(!sample_robot(|_, _, _| {}).is_stalled());
+        assert!(sample_robot(|robot, _, now| robot.unsaved_declared_at = Some(now)).is_stalled());
+        assert!(sample_robot(|robot, _, _| robot.sends_reports = true).is_stalled());
     }
 
     #[test]

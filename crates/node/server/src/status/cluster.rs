@@ -97,7 +97,7 @@ fn describe_stalled_robots(site: &SiteStatus) -> Option<String> {
     let ellipsis = if stalled_robots.len() < *stalled_robot_count { ", ..." } else { "" };
     (*stalled_robot_count > 0).then(|| {
         format!(
-            "{stalled_robot_count} connected robot(s) of site {name} have saved nothing for over {} s: {}{ellipsis}",
+            "{stalled_robot_count} connected robot(s) of site {name} have a lane that has saved nothing for over {} s: {}{ellipsis}",
             STALL_TIMEOUT.as_secs(),
             stalled_robots.join(", ")
         )
