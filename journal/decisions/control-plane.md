@@ -38,3 +38,18 @@ and sockets, not from a fit.
 - **Enrolment chooses the shard while it is applied.** Putting the choice into the command would free the rule to
   change, but concurrent proposers would choose from stale states and need retries. The rule is instead frozen with
   its command variant, and a test pins its results.
+
+## Preconditions
+
+Two concurrent requests [passed the same check](../bugs/replication/concurrent-requests-passed-one-check.md). None of these options was measured; they differ in what they guarantee.
+
+| Option | Why not |
+|---|---|
+| Check in the command's rule | A log in which the race has happened would replay to another state |
+| A new command that only checks | It is the simplest, but each kind of check would become a stored format that can never change |
+| Refuse a command if the registry has changed since the request read it | Robots register chains all the time, so a request could starve |
+| **The leader checks a precondition that is not stored** | Chosen |
+
+The leader commits an empty entry, checks the state after it, and appends the command only if its log still ends with that entry. Other proposals wait meanwhile, since they would keep that append from succeeding.
+A refusal commits the proposal's id without its command. A retry then gets the first attempt's result, also if that attempt has made its own precondition false.
+Commands without preconditions, which include every first enrolment and everything that robots cause, are batched as before.

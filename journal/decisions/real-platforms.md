@@ -6,7 +6,7 @@ Public reports about similar systems gave a list of failures, most of which `cbb
 |---|---|---|
 | A full log pipe blocks the runtime's threads | A bounded queue and one thread, for services only | `tracing-appender`: its guard prints to stdout when the flush times out, which can be the same pipe. A queue for commands too: their warnings would overtake their output |
 | An unanswered upload holds a lock for 600 s | Our own transport, which counts the bytes that the connection takes | A timeout by size: a silent store would still hold a large object for minutes. reqwest's read timeout: it includes the upload |
-| All nodes get new addresses | `[moved_addresses]`, applied where connections are opened, so it also covers the seeds | Editing the control state offline: three copies would have to change alike |
+| All nodes get new addresses | `[moved_addresses]`, applied where connections are opened, so it also covers the seeds. Later, `cbb node update` was [made to work without a majority](../bugs/replication/moved-nodes-could-not-be-updated.md) | Editing the control state offline: three copies would have to change alike |
 | The operator's certificate | A listener of its own | Choosing by SNI: if that certificate names a node's host, every invitation and `client.toml` stops working |
 | Claims only in UserInfo | The credential carries the access token, and a node asks the provider | Only the `claims` parameter, which is optional for providers. A session: login works without a majority today |
 | RSA-PSS | The `rsa` crate, for verification only | aws-lc: it accepts only a salt as long as the digest, and OpenSSL 3.0 uses the longest. Our first test had chosen the digest's length, and passed |

@@ -16,6 +16,6 @@ An estimate from the shards' loads would have needed no report. It was rejected 
 
 **Cost.** Pings to the leader carry a few bytes for each shard, and the leader plans every 10 s even if only the disks have changed. A node whose shards have left is empty and writable, so the balance gives it those back
 that fit. A disk that is too small therefore fills again later, and its shards are copied again. The estimate is about three times
-the size of the reference payloads, so some shards stay on a full disk although they would fit elsewhere. The replacement of a dead node can still fill its target.
+the size of the reference payloads, so some shards stay on a full disk although they would fit elsewhere. The replacement of a dead node could still [fill its target](replacement-filled-its-target.md).
 
 **Test.** `full_replica_is_replaced_after_the_grace_period`, the planner's `disk_placement` tests, and `estimates_no_less_than_an_incompressible_robot_stores_beside_a_compressible_one`.

@@ -219,8 +219,9 @@ async fn list_stop_blockers(client: &Client, node: &str) -> anyhow::Result<Vec<S
 async fn list_drain_remains(client: &Client, name: &str) -> anyhow::Result<Vec<String>> {
     let node = fetch_node(client, name).await?;
     anyhow::ensure!(node.membership == "draining", "{name} is no longer draining, but {}", node.membership);
-    let (foreign_robot_count, chain_count) =
-        node.health.map_or((0, 0), |health| (health.foreign_robot_count, health.foreign_audit_chain_count));
+    let Some(NodeHealth { foreign_robot_count, foreign_audit_chain_count: chain_count, .. }) = node.health else {
+        return Ok(vec![format!("{name} does not report what it still stores; if it is dead, declare it lost")]);
+    };
     Ok(vec![match (node.shard_count, foreign_robot_count) {
         (0, 0) if chain_count > 0 => format!("{name} is handing over {chain_count} chain(s) of the audit log"),
         (0, 0) if node.role == "follower" => return Ok(Vec::new()),

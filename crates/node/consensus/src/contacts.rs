@@ -2,16 +2,19 @@
 //!
 //! The node's own state may be so old that none of its members is left, or has the key that it
 //! lists. Until the node has caught up, it therefore also uses its seeds and the members of the
-//! newest state that a peer has reported.
+//! newest state that a peer has reported. If most nodes have moved, no state has their addresses, so it also
+//! uses those that an operator has given.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_control_state::{ControlState, Node, NodeStatus};
+use cbb_format::NodeId;
 use cbb_protocol::Peer;
 use parking_lot::Mutex;
 
 use crate::member::Member;
+use crate::messages::{PendingAddress, ShareAddresses};
 use crate::transport::Transport;
 
 /// Returns the address of `node` and the keys with which it may authenticate.
@@ -69,6 +72,7 @@ pub(crate) struct ContactTable {
     transport: Arc<dyn Transport>,
     /// `None` once the node has caught up.
     contact_hints: Mutex<Option<ContactHints>>,
+    pending_addresses: Mutex<BTreeMap<NodeId, PendingAddress>>,
 }
 
 impl ContactTable {
@@ -77,6 +81,7 @@ impl ContactTable {
             member: member.clone(),
             transport: transport.clone(),
             contact_hints: Some(ContactHints::new(seeds)).into(),
+            pending_addresses: Default::default(),
         })
     }
 
@@ -85,7 +90,39 @@ impl ContactTable {
         // The lock orders concurrent updates, so the last one has the newest state.
         let hints = self.contact_hints.lock();
         let state = self.member.get_state();
-        self.transport.set_contacts(merge_contacts(&state, hints.iter().flat_map(|hint| hint.iter_at(state.version))));
+        let mut contacts = merge_contacts(&state, hints.iter().flat_map(|hint| hint.iter_at(state.version)));
+        let mut pending_addresses = self.pending_addresses.lock();
+        pending_addresses
+            .retain(|id, pending| state.nodes.get(*id).is_some_and(|node| node.address == pending.registered_address));
+        for contact in &mut contacts {
+            if let Some(pending) = pending_addresses.get(&contact.id) {
+                contact.address.clone_from(&pending.address);
+            }
+        }
+        self.transport.set_contacts(contacts);
+    }
+
+    /// Uses `addresses` in place of the registered ones, unless later changes of the same nodes are pending.
+    pub fn add_pending_addresses(&self, addresses: impl IntoIterator<Item = PendingAddress>) {
+        for address in addresses {
+            let mut pending_addresses = self.pending_addresses.lock();
+            if pending_addresses.get(&address.node).is_none_or(|known| known.time < address.time) {
+                pending_addresses.insert(address.node, address);
+            }
+        }
+        self.update_contacts();
+    }
+
+    /// Returns the address of `node` that is in use without being registered.
+    pub fn get_pending_address(&self, node: NodeId) -> Option<String> {
+        self.pending_addresses.lock().get(&node).map(|pending| pending.address.clone())
+    }
+
+    /// Returns every address that this node knows, as a message to a peer.
+    pub fn create_address_message(&self) -> ShareAddresses {
+        let (state, pending_addresses) =
+            (self.member.get_state(), self.pending_addresses.lock().values().cloned().collect());
+        ShareAddresses { version: state.version, members: merge_contacts(&state, []), pending_addresses }
     }
 
     /// Notes that a peer's state at `version` has `members`.

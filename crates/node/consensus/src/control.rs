@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::placement::DiskUsage;
-use cbb_control_state::{Command, ControlState, GapCause, Outcome, Position};
+use cbb_control_state::{Command, ConditionalCommand, ControlState, GapCause, Outcome, Position};
 use cbb_format::{Finding, FindingKind, NodeId, RobotId};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Peer;
@@ -27,6 +27,7 @@ use crate::journal::Journal;
 use crate::leader::LeaderTasks;
 use crate::liveness::Liveness;
 use crate::member::Member;
+use crate::messages::PendingAddress;
 use crate::moves::ShardMover;
 use crate::outbox::{FindingList, OUTBOX_FILE_NAME, OutboxService};
 use crate::peer_client::PeerClient;
@@ -48,6 +49,7 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a reader waits for the voters before it also asks the leader.
 const FALLBACK_DELAY: Duration = Duration::from_millis(50);
+const ADDRESS_SHARING_TIMEOUT: Duration = Duration::from_secs(1);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The settings of a node's control plane.
@@ -109,6 +111,7 @@ struct Components {
     member: Arc<Member>,
     liveness: Arc<Liveness>,
     contact_table: Arc<ContactTable>,
+    client: Arc<PeerClient>,
     divergence: Arc<Divergence>,
     era_check: Arc<EraCheck>,
     proposer: Arc<Proposer>,
@@ -158,6 +161,7 @@ impl Control {
             serving_check: Default::default(),
             store_check: Default::default(),
             disk_usage: Default::default(),
+            measurement_request: Default::default(),
             stats: Default::default(),
         });
         let liveness = Liveness::new(&member);
@@ -173,7 +177,7 @@ impl Control {
         let follower = Follower::new(&member, &liveness, &contact_table, &client, &divergence);
         let recovery = Recovery::new(&member, &contact_table, &client, &outbox);
         let mover = ShardMover::new(&member, &client, &proposer, &outbox);
-        let leader_tasks = LeaderTasks::new(&member, &liveness, &mover);
+        let leader_tasks = LeaderTasks::new(&member, &liveness, &client, &mover);
         let era_tasks = EraTasks::new(&member, &client, &divergence, &era_check, &proposer, &confirmer);
         let pinger = Pinger::new(&member, &liveness, &contact_table, &client, &divergence);
         let dispatcher = Dispatcher::new(
@@ -186,6 +190,7 @@ impl Control {
             &follower,
             &recovery,
             &mover,
+            &contact_table,
         );
         contact_table.update_contacts();
         // The damaged files are being rewritten, and the node may wait long for its first state.
@@ -212,6 +217,7 @@ impl Control {
             member,
             liveness,
             contact_table,
+            client,
             divergence,
             era_check,
             proposer,
@@ -236,9 +242,14 @@ impl Control {
         self.components.member.store_check.get_or_init(|| Box::new(is_unwritable));
     }
 
-    /// Sets what this node reports to the leader about its disk.
-    pub fn set_disk_usage(&self, usage: DiskUsage) {
-        *self.components.member.disk_usage.lock() = Some(Arc::new(usage));
+    /// Changes what this node reports to the leader about its disk.
+    pub fn update_disk_usage(&self, update: impl FnOnce(&mut DiskUsage)) {
+        update(Arc::make_mut(self.components.member.disk_usage.lock().get_or_insert_default()));
+    }
+
+    /// Waits until the leader needs [`DiskUsage::measured_bytes`].
+    pub async fn wait_for_measurement_request(&self) {
+        self.components.member.measurement_request.notified().await;
     }
 
     /// Whether `node`, which is this node or shares a shard with it, reports a full, failed or hung disk.
@@ -339,6 +350,11 @@ impl Control {
         self.components.proposer.submit(&command).await
     }
 
+    /// Like [`Control::propose`], but the command is refused unless its preconditions hold directly before it.
+    pub async fn propose_conditional(&self, command: ConditionalCommand) -> Result<Outcome, ControlError> {
+        self.components.proposer.submit_conditional(command).await
+    }
+
     /// Like [`Control::propose`], and the only safe way to commit a change of a shard's replicas.
     pub async fn change_layout(&self, command: Command) -> Result<Outcome, ControlError> {
         self.components.mover.change_layout(command).await
@@ -432,6 +448,26 @@ impl Control {
     /// must call [`crate::supersede_diverged_state`] first.
     pub async fn wait_for_divergence(&self) {
         self.components.divergence.wait_for_restart_request().await;
+    }
+
+    /// Makes this node reach `node` at `address` until the registered address changes. It needs no majority.
+    pub fn set_pending_address(&self, node: &cbb_control_state::Node, address: String) {
+        let (registered_address, time) = (node.address.clone(), self.components.member.platform.clock.get_wall_time());
+        let pending_address = PendingAddress { node: node.id, registered_address, address, time };
+        self.components.contact_table.add_pending_addresses([pending_address]);
+    }
+
+    /// Returns the address of `node` that is in use without being registered.
+    pub fn get_pending_address(&self, node: NodeId) -> Option<String> {
+        self.components.contact_table.get_pending_address(node)
+    }
+
+    /// Sends the registered and the pending addresses to `nodes`. Returns whether all of them have answered.
+    pub async fn share_addresses(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let Components { contact_table, client, .. } = &*self.components;
+        let message = contact_table.create_address_message();
+        let calls = nodes.into_iter().map(|node| client.call(node, message.clone(), ADDRESS_SHARING_TIMEOUT));
+        join_all(calls).await.iter().all(Result::is_ok)
     }
 
     /// Whether `state` knows each seed. The seeds are kept apart from the data, so otherwise `state` is outdated.

@@ -8,10 +8,12 @@ use openraft::ReadPolicy;
 use openraft::raft::{StreamAppendError, VoteResponse};
 
 use crate::answer_changes::AnswerConfirmer;
+use crate::contacts::ContactTable;
 use crate::encoding::{decode, encode};
 use crate::era_check::EraCheck;
 use crate::follower::Follower;
 use crate::liveness::Liveness;
+use crate::log_appender::{LogAppender, describe_raft_error};
 use crate::member::Member;
 use crate::messages::*;
 use crate::moves::ShardMover;
@@ -21,12 +23,6 @@ use crate::raft::{Types, Vote, seed_random};
 use crate::recovery::Recovery;
 use crate::resynchronization::Divergence;
 use crate::transport::Transport;
-
-/// Returns what a user is told of a request that Raft has refused. Raft's own text lists its internal state.
-fn describe_raft_error(error: impl std::fmt::Display) -> RpcError {
-    tracing::debug!(%error, "Raft has refused a request");
-    RpcError::new("no majority of the voters follows it")
-}
 
 /// The handler of all requests.
 pub(crate) struct Dispatcher {
@@ -39,6 +35,8 @@ pub(crate) struct Dispatcher {
     follower: Arc<Follower>,
     recovery: Arc<Recovery>,
     mover: Arc<ShardMover>,
+    contact_table: Arc<ContactTable>,
+    appender: LogAppender,
 }
 
 impl Dispatcher {
@@ -53,6 +51,7 @@ impl Dispatcher {
         follower: &Arc<Follower>,
         recovery: &Arc<Recovery>,
         mover: &Arc<ShardMover>,
+        contact_table: &Arc<ContactTable>,
     ) -> Arc<Self> {
         Arc::new(Self {
             member: member.clone(),
@@ -64,6 +63,8 @@ impl Dispatcher {
             follower: follower.clone(),
             recovery: recovery.clone(),
             mover: mover.clone(),
+            contact_table: contact_table.clone(),
+            appender: LogAppender::new(member),
         })
     }
 
@@ -140,10 +141,7 @@ impl LocalHandler for Dispatcher {
                     respond::<FetchDelta>(Ok(self.follower.wait_for_delta(message.applied).await))
                 }
                 Request::Probe(Probe { version }) => respond::<Probe>(Ok(self.recovery.get_position(version))),
-                Request::Propose(Propose(proposal)) => {
-                    let response = self.member.raft.client_write(proposal).await.map_err(describe_raft_error);
-                    respond::<Propose>(response.map(|response| (response.log_id.index, response.data)))
-                }
+                Request::Propose(message) => respond::<Propose>(self.appender.append(message).await),
                 Request::ConfirmVersion(ConfirmVersion(position)) => {
                     let read_id =
                         self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(describe_raft_error);
@@ -165,6 +163,15 @@ impl LocalHandler for Dispatcher {
                 }
                 Request::StoreAnnouncement(StoreAnnouncement { version }) => {
                     respond::<StoreAnnouncement>(Ok(self.mover.store_announcement(version).await))
+                }
+                Request::MeasureShards(MeasureShards) => {
+                    self.member.measurement_request.notify_one();
+                    respond::<MeasureShards>(Ok(()))
+                }
+                Request::ShareAddresses(ShareAddresses { version, members, pending_addresses }) => {
+                    self.contact_table.add_reported_members(version, &members);
+                    self.contact_table.add_pending_addresses(pending_addresses);
+                    respond::<ShareAddresses>(Ok(()))
                 }
                 Request::Ping(ping) => {
                     self.liveness.record_ping(sender, ping);

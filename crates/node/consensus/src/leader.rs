@@ -4,24 +4,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::placement::{ClusterHealth, choose_voters, plan_changes, plan_replica_groups};
+use cbb_control_state::placement::{
+    ClusterHealth, choose_voters, list_oversized_shards, plan_changes, plan_replica_groups,
+};
 use cbb_control_state::{Command, ControlState, NodeStatus};
-use cbb_format::NodeId;
-use cbb_platform::WorkClass;
+use cbb_format::{NodeId, ShardId};
+use cbb_platform::{JobHandle, WorkClass};
 use futures::future::join_all;
 use openraft::{ChangeMembers, EmptyNode};
 use tokio::time::Instant;
 
 use crate::liveness::Liveness;
 use crate::member::Member;
-use crate::messages::RpcError;
+use crate::messages::{MeasureShards, RpcError};
 use crate::moves::ShardMover;
+use crate::peer_client::PeerClient;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that has been silent for this long is marked down in the control state.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Disk usages change all the time, so they alone start a new plan only this often.
 const REPLANNING_INTERVAL: Duration = Duration::from_secs(10);
+const MEASUREMENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(30);
 /// The actor recorded when a node that was declared lost returns.
 const LEADER_ACTOR: &str = "cbb.leader";
@@ -32,11 +36,13 @@ struct LeadershipPeriod {
     since: Instant,
     /// The time in this period from which each unwritable node has been so.
     unwritable_since: BTreeMap<NodeId, Instant>,
+    /// Reports the shards that fit on no node. It ends with the period, because a later leader decides anew.
+    capacity_job: Option<JobHandle>,
 }
 
 impl LeadershipPeriod {
     fn new() -> Self {
-        Self { since: Instant::now(), unwritable_since: BTreeMap::new() }
+        Self { since: Instant::now(), unwritable_since: BTreeMap::new(), capacity_job: None }
     }
 
     /// Waits for the next round in which `member` is the leader.
@@ -83,12 +89,23 @@ impl LeadershipPeriod {
 pub(crate) struct LeaderTasks {
     member: Arc<Member>,
     liveness: Arc<Liveness>,
+    client: Arc<PeerClient>,
     mover: Arc<ShardMover>,
 }
 
 impl LeaderTasks {
-    pub fn new(member: &Arc<Member>, liveness: &Arc<Liveness>, mover: &Arc<ShardMover>) -> Arc<Self> {
-        Arc::new(Self { member: member.clone(), liveness: liveness.clone(), mover: mover.clone() })
+    pub fn new(
+        member: &Arc<Member>,
+        liveness: &Arc<Liveness>,
+        client: &Arc<PeerClient>,
+        mover: &Arc<ShardMover>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            member: member.clone(),
+            liveness: liveness.clone(),
+            client: client.clone(),
+            mover: mover.clone(),
+        })
     }
 
     /// Proposes node state and placement changes while this node is the leader.
@@ -122,8 +139,10 @@ impl LeaderTasks {
                 let inputs = (state.clone(), health.clone(), Instant::now());
                 let get_usage = |node: NodeId| Some((node, self.liveness.get_disk_usage(node)?));
                 health.disk_usages = state.nodes.iter_members().filter_map(|node| get_usage(node.id)).collect();
-                commands =
-                    self.member.platform.run_blocking(WorkClass::Reserved, move || plan_changes(&state, &health)).await;
+                let plan = move || (plan_changes(&state, &health), list_oversized_shards(&state, &health));
+                let oversized_shards;
+                (commands, oversized_shards) = self.member.platform.run_blocking(WorkClass::Reserved, plan).await;
+                self.handle_oversized_shards(&mut period, &oversized_shards).await;
                 settled = commands.is_empty().then_some(inputs);
                 let state = self.member.get_state();
                 let can_assign_ids = state.lineage.is_checked() && state.find_open_gap().is_none();
@@ -140,6 +159,24 @@ impl LeaderTasks {
                 }
             }
         }
+    }
+
+    /// Reports `shards`, and asks their replicas for their measured sizes, which can be far below the estimates.
+    async fn handle_oversized_shards(&self, period: &mut LeadershipPeriod, shards: &BTreeSet<ShardId>) {
+        let Some(first_shard) = shards.first() else {
+            period.capacity_job = None;
+            return;
+        };
+        let register_job = || self.member.platform.jobs.register("capacity", "a replica has had no node to move to");
+        period.capacity_job.get_or_insert_with(register_job).record_result(&Err::<(), _>(format!(
+            "no eligible node has the free space for shard {first_shard} (shard_count={}); add a node or enlarge a disk",
+            shards.len()
+        )));
+        let state = self.member.get_state();
+        let replicas = shards.iter().filter_map(|id| state.shards.get(*id)).flat_map(|shard| shard.replicas);
+        let nodes = BTreeSet::from_iter(replicas.filter(|node| self.liveness.is_node_live(*node)));
+        join_all(nodes.into_iter().map(|node| self.client.call(node, MeasureShards, MEASUREMENT_REQUEST_TIMEOUT)))
+            .await;
     }
 
     fn list_node_changes(

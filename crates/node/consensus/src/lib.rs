@@ -32,6 +32,7 @@ mod follower;
 mod journal;
 mod leader;
 mod liveness;
+mod log_appender;
 mod member;
 mod messages;
 mod moves;

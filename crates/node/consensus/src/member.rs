@@ -33,6 +33,7 @@ pub(crate) struct Member {
     pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub store_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub disk_usage: parking_lot::Mutex<Option<Arc<DiskUsage>>>,
+    pub measurement_request: tokio::sync::Notify,
     pub stats: Stats,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_control_state::placement::DiskUsage;
-use cbb_control_state::{ControlState, EraMark, NodeStatus};
+use cbb_control_state::{CommandError, ControlState, EraMark, NodeStatus, Precondition};
 use cbb_format::{Finding, NodeId, RobotId};
 use cbb_protocol::Peer;
 use openraft::alias::SnapshotMetaOf;
@@ -80,7 +80,7 @@ define_requests! {
     ReadSnapshot => Bytes,
     FetchDelta => Delta,
     Probe => RaftPosition,
-    Propose => (u64, CommandResults),
+    Propose => ProposeResponse,
     ConfirmVersion => Option<u64>,
     Ping => bool,
     ReadOutbox => (u64, Vec<Finding>),
@@ -90,6 +90,8 @@ define_requests! {
     StoreFindings => (),
     ReadContinuity => Option<AppliedPosition>,
     FindAnswerChange => u64,
+    MeasureShards => (),
+    ShareAddresses => (),
 }
 
 /// Raft's AppendEntries.
@@ -160,9 +162,23 @@ pub(crate) struct RaftPosition {
     pub loss_declarations: Vec<LossDeclaration>,
 }
 
-/// Asks the leader to commit a proposal. The response has the version that shows its effects.
+/// Asks the leader to commit a proposal, if `preconditions` hold directly before it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Propose {
+    pub proposal: Proposal,
+    pub preconditions: Vec<Precondition>,
+}
+
+/// The response to [`Propose`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Propose(pub Proposal);
+pub(crate) struct ProposeResponse {
+    /// The version that shows the effects of the proposal.
+    pub version: u64,
+    /// The results of the first attempt that was committed. There are none if its preconditions did not hold.
+    pub results: CommandResults,
+    /// Why the preconditions did not hold in this attempt.
+    pub refusal: Option<CommandError>,
+}
 
 /// Asks the leader for a version that includes everything committed so far. There is none for a diverged sender.
 #[derive(Serialize, Deserialize)]
@@ -208,6 +224,30 @@ pub(crate) struct ReadOutbox {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoreAnnouncement {
     pub version: u64,
+}
+
+/// Asks the receiver to add the measured sizes of its shards to its later pings.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MeasureShards;
+
+/// Tells a node that may know no peer's address where the peers are.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ShareAddresses {
+    pub version: u64,
+    /// The members at `version`.
+    pub members: Vec<Peer>,
+    pub pending_addresses: Vec<PendingAddress>,
+}
+
+/// An operator's change of a node's address that no majority has committed yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PendingAddress {
+    pub node: NodeId,
+    /// The change ends when the state has another address than this one.
+    pub registered_address: String,
+    pub address: String,
+    /// Orders two changes of one node.
+    pub time: i64,
 }
 
 /// Asks the receiver to keep these findings durably until the control state has them.

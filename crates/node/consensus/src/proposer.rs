@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_control_state::{Command, CommandError, Outcome};
+use cbb_control_state::{Command, CommandError, ConditionalCommand, Outcome};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -15,9 +15,9 @@ use crate::ControlError;
 use crate::encoding::encode;
 use crate::liveness::Liveness;
 use crate::member::Member;
-use crate::messages::{Propose, RpcError};
+use crate::messages::{Propose, ProposeResponse, RpcError};
 use crate::peer_client::PeerClient;
-use crate::raft::{CommandResults, Proposal};
+use crate::raft::Proposal;
 
 /// The largest encoded command.
 pub const MAX_COMMAND_BYTES: usize = 6 << 20;
@@ -36,6 +36,14 @@ struct QueuedCommand {
     reply: oneshot::Sender<Result<Outcome, ControlError>>,
 }
 
+fn check_size(command: &Bytes) -> Result<(), CommandError> {
+    if command.len() > MAX_COMMAND_BYTES {
+        let reason = format!("{} bytes exceed the limit of {MAX_COMMAND_BYTES}", command.len());
+        return Err(CommandError::invalid("command size", reason));
+    }
+    Ok(())
+}
+
 /// Commits the commands of this node.
 pub(crate) struct Proposer {
     member: Arc<Member>,
@@ -44,6 +52,8 @@ pub(crate) struct Proposer {
     /// The commands that wait for the batch in flight.
     commands: Mutex<VecDeque<QueuedCommand>>,
     has_commands: Notify,
+    /// Each conditional command delays the other proposals of the cluster, so a node sends one at a time.
+    conditional_lock: tokio::sync::Mutex<()>,
 }
 
 impl Proposer {
@@ -54,6 +64,7 @@ impl Proposer {
             client: client.clone(),
             commands: Default::default(),
             has_commands: Notify::new(),
+            conditional_lock: Default::default(),
         })
     }
 
@@ -67,16 +78,30 @@ impl Proposer {
         }
     }
 
+    /// Commits a command in a proposal of its own, if it has preconditions and they hold.
+    pub async fn submit_conditional(&self, conditional: ConditionalCommand) -> Result<Outcome, ControlError> {
+        let ConditionalCommand { command, preconditions } = conditional;
+        if preconditions.is_empty() {
+            return self.submit(&command).await;
+        }
+        let (bytes, deadline) = (encode(&command), Instant::now() + PROPOSAL_TIMEOUT);
+        check_size(&bytes)?;
+        let guard = tokio::time::timeout_at(deadline, self.conditional_lock.lock()).await;
+        let _guard = guard.map_err(|_| self.liveness.describe_outage(RpcError::new("earlier commands still wait")))?;
+        let proposal = Proposal { id: self.member.platform.generate_random(), commands: vec![bytes] };
+        let response = self.commit_proposal(Propose { proposal, preconditions }, deadline).await?;
+        let create_conflict = || CommandError::Conflict("a concurrent request has invalidated this one".to_owned());
+        let result = response.results.first().cloned();
+        Ok(result.unwrap_or_else(|| Err(response.refusal.unwrap_or_else(create_conflict)))?)
+    }
+
     /// Fails all queued commands.
     pub fn clear(&self) {
         self.commands.lock().clear();
     }
 
     fn push(&self, command: QueuedCommand) -> Result<(), ControlError> {
-        if command.bytes.len() > MAX_COMMAND_BYTES {
-            let reason = format!("{} bytes exceed the limit of {MAX_COMMAND_BYTES}", command.bytes.len());
-            return Err(CommandError::invalid("command size", reason).into());
-        }
+        check_size(&command.bytes)?;
         let mut commands = self.commands.lock();
         if commands.len() >= MAX_QUEUED_COMMANDS {
             return Err(ControlError::Overloaded { limit: MAX_QUEUED_COMMANDS });
@@ -111,11 +136,9 @@ impl Proposer {
             };
             let deadline = newest.queued_at.max(last_commit) + PROPOSAL_TIMEOUT;
             let commands = batch.iter().map(|command| command.bytes.clone()).collect();
-            match self
-                .commit_proposal(Proposal { id: self.member.platform.generate_random(), commands }, deadline)
-                .await
-            {
-                Ok(results) => {
+            let proposal = Proposal { id: self.member.platform.generate_random(), commands };
+            match self.commit_proposal(Propose { proposal, preconditions: Vec::new() }, deadline).await {
+                Ok(ProposeResponse { results, .. }) => {
                     last_commit = Instant::now();
                     self.member.stats.commands_committed.fetch_add(batch.len() as u64, Ordering::Relaxed);
                     for (command, result) in batch.into_iter().zip(results.iter()) {
@@ -132,16 +155,16 @@ impl Proposer {
         }
     }
 
-    /// Retries `proposal` until this node's state shows it, or until `deadline`.
-    async fn commit_proposal(&self, proposal: Proposal, deadline: Instant) -> Result<CommandResults, ControlError> {
+    /// Retries `request` until this node's state shows it, or until `deadline`.
+    async fn commit_proposal(&self, request: Propose, deadline: Instant) -> Result<ProposeResponse, ControlError> {
         let mut last_error = RpcError::new("the leader did not commit the command in time");
         let attempts = async {
             loop {
-                match self.client.call_leader(Propose(proposal.clone()), ATTEMPT_TIMEOUT).await {
-                    Ok((version, results)) => {
+                match self.client.call_leader(request.clone(), ATTEMPT_TIMEOUT).await {
+                    Ok(response @ ProposeResponse { version, .. }) => {
                         last_error = RpcError(format!("version {version} is committed but has not reached this node"));
                         self.member.store.wait_for_version(version).await;
-                        return results;
+                        return response;
                     }
                     Err(error) => last_error = error,
                 }

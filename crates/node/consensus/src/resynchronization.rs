@@ -111,7 +111,10 @@ impl Divergence {
         // The gap lasts until the restarted node has handed over its changes. A restore has a gap of its own.
         let name = state.nodes.get(self.member.id).map_or_else(|| self.member.id.to_string(), |node| node.name.clone());
         let commands = vec![encode(&self.member.create_position_report(state.get_position(), GapCause::Node(name)))];
-        let proposal = Propose(Proposal { id: self.member.platform.generate_random(), commands });
+        let proposal = Propose {
+            proposal: Proposal { id: self.member.platform.generate_random(), commands },
+            preconditions: Vec::new(),
+        };
         if let Err(error) = self.client.call(leader, proposal, REPORT_TIMEOUT).await {
             tracing::warn!(%error, "cannot report this node's position");
         }

@@ -11,7 +11,10 @@ use cbb_api::robots::{
     ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, EnrollmentProof,
     MAX_ROBOTS_PER_REQUEST, NewRobot, RobotKeys,
 };
-use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant};
+use cbb_control_state::{
+    AccessCommand, Command, CommandError, ConditionalCommand, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant,
+    Precondition,
+};
 use cbb_format::PublicKey;
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
@@ -106,7 +109,12 @@ fn is_in_service_as(robot: &cbb_control_state::Robot, name: &str) -> bool {
     robot.name == name && robot.retired_at.is_none()
 }
 
-fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
+fn build_enroll_command(
+    state: &ControlState,
+    robot: &NewRobot,
+    replace: bool,
+    now: i64,
+) -> Result<ConditionalCommand, HttpError> {
     let RobotKeys { public_key, chain } = robot.keys;
     check_not_revoked(state, public_key)?;
     let is_repeated =
@@ -114,7 +122,11 @@ fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, n
     if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
         let (robot, time) = (existing.id, now);
         let replace_keys = Command::ReplaceRobotKeys { robot, public_key, time };
-        return Ok(Command::Atomic(vec![replace_keys, Command::RegisterChain { robot, chain, time }]));
+        let preconditions =
+            [Precondition::RobotIsInService(robot), Precondition::RobotIsAtSite { robot, site: existing.get_site() }];
+        return Ok(
+            Command::Atomic(vec![replace_keys, Command::RegisterChain { robot, chain, time }]).require(preconditions)
+        );
     }
     Ok(Command::EnrollRobot(Enrollment {
         name: robot.name.clone(),
@@ -123,7 +135,8 @@ fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, n
         chain: Some(chain),
         time: robot.in_service_from_ns.map_or(now, |time| time.min(now)),
         load: robot.events_per_second.unwrap_or(DEFAULT_ROBOT_LOAD),
-    }))
+    })
+    .into())
 }
 
 fn describe_enrolled_robot(state: &ControlState, name: &str) -> Result<EnrolledRobot, HttpError> {
@@ -152,7 +165,9 @@ async fn enroll_robots(
     for (robots, commands) in request.robots.chunks(ROBOTS_PER_COMMAND).zip(commands.chunks(ROBOTS_PER_COMMAND)) {
         let robots = robots.iter().map(|robot| ([robot.site.clone()].into(), robot));
         let actions = split_by_site(robots, |robots| json!({ "robots": robots, "replace": request.replace }));
-        state.propose_audited_actions(&principal, "robot.enroll", actions, Command::Atomic(commands.to_vec())).await?;
+        let command = Command::Atomic(commands.iter().map(|part| part.command.clone()).collect())
+            .require(commands.iter().flat_map(|part| part.preconditions.clone()));
+        state.propose_audited_actions(&principal, "robot.enroll", actions, command).await?;
     }
     let registry = state.node.control.get_state();
     let robots = request.robots.iter().map(|robot| describe_enrolled_robot(&registry, &robot.name));
@@ -229,7 +244,7 @@ async fn enroll_with_token(
             "robot.enroll",
             Some(&robot.site),
             &details,
-            Command::Atomic(vec![use_token, enroll]),
+            Command::Atomic(vec![use_token, enroll.command]).require(enroll.preconditions),
         )
         .await?;
     describe_enrolled_robot(&state.node.control.get_state(), &robot.name).map(Json)

@@ -1,5 +1,7 @@
 //! The members of the cluster: listing, membership, properties and keys.
 
+mod updates;
+
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -7,7 +9,7 @@ use cbb_api::access::Permission;
 use cbb_api::operations::{
     KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeInfo, NodeList, NodeParameters, StopCheck,
 };
-use cbb_control_state::{Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
+use cbb_control_state::{Command, CommandError, ControlState, Node, NodeStatus};
 use cbb_format::PublicKey;
 use cbb_server::bootstrap::validate_address;
 use cbb_server::operations::health::fetch_health;
@@ -17,6 +19,7 @@ use cbb_server::operations::stop_check::list_stop_blockers;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::updates::{commit_update, move_without_majority};
 use crate::{AppState, HttpError, Json, Principal, Query};
 
 pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
@@ -106,10 +109,7 @@ async fn change_membership(
                 RemovalBlocker::Refused(error) => error.into(),
                 RemovalBlocker::Pending(message) => HttpError::unavailable(message),
             })?;
-            // The registry refuses to remove a replica.
-            if registry.shards.iter_node(node.id).next().is_none() {
-                state.node.audit.prepare_removal(node.id).await;
-            }
+            state.node.audit.prepare_removal(node.id).await;
             ("node.remove", NodeStatus::Removed)
         }
         MembershipAction::DeclareLost => {
@@ -143,16 +143,17 @@ async fn update_node(
     Json(change): Json<NodeChange>,
 ) -> Result<Json<()>, HttpError> {
     principal.authorize_all_sites(Permission::ManageNodes)?;
-    let NodeChange { node, address, api_address, failure_domain, labels } = change.clone();
-    for (field, address) in [("address", &address), ("api_address", &api_address)] {
+    for (field, address) in [("address", &change.address), ("api_address", &change.api_address)] {
         address.iter().try_for_each(|address| validate_address(field, address))?;
     }
-    let registry = state.get_confirmed_state().await?;
-    let node = find_node(&registry, &node)?.id;
-    let command = Command::UpdateNode(NodeUpdate { node, address, api_address, failure_domain, labels });
-    registry.check_write_quorums(&command)?;
-    state.propose_audited(&principal, "node.update", None, &change, command).await?;
-    Ok(Json(()))
+    let confirmation = state.get_confirmed_state().await;
+    let node = find_node(&state.node.control.get_state(), &change.node).cloned();
+    match (confirmation, node) {
+        (Ok(_), node) => commit_update(&state, &principal, node?.id, &change).await,
+        (Err(_), Ok(node)) if change.address.is_some() => move_without_majority(state, principal, &node, change).await,
+        (Err(error), _) => Err(error),
+    }
+    .map(Json)
 }
 
 /// Makes a running node replace its key, and returns the new public key.

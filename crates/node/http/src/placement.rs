@@ -4,7 +4,7 @@ use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::operations::{Placement, PlacementChange, ShardInfo};
 use cbb_control_state::placement::PlacementSettings;
-use cbb_control_state::{Command, ControlState, Shard};
+use cbb_control_state::{Command, ControlState, Precondition, Shard};
 use cbb_format::NodeId;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -64,6 +64,7 @@ async fn change_placement(
         max_shard_load: change.max_shard_load.unwrap_or(current.max_shard_load),
         max_copies_per_node: change.max_copies_per_node.unwrap_or(current.max_copies_per_node),
     });
+    let command = command.require([Precondition::HasPlacementSettings(current)]);
     state.propose_audited(&principal, "placement.update", None, &change, command).await?;
     Ok(Json(describe_placement(&state.node.control.get_state(), &principal)))
 }

@@ -9,7 +9,7 @@ use axum::extract::State;
 use cbb_api::access::{Permission, RobotPlacement};
 use cbb_api::robots::{ChangeService, LocateRobot, RetireRobot, RevokeRobot, RobotInfo, RobotKeyInfo, RobotList};
 use cbb_api::window::format_time;
-use cbb_control_state::{Command, ControlState, FixedLocation, Robot, ServiceChange};
+use cbb_control_state::{Command, ControlState, FixedLocation, Precondition, Robot, ServiceChange};
 use cbb_format::Pose;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
@@ -109,6 +109,7 @@ async fn change_robot(
         _ => None,
     };
     let actions = repeat_at_sites([site].into_iter().chain(new_site), details)?;
+    let command = command.require([Precondition::RobotIsAtSite { robot: robot.id, site: robot.get_site() }]);
     state.propose_audited_actions(principal, action, actions, command).await?;
     let registry = state.node.control.get_state();
     Ok(Json(describe_robot(&registry, find_robot(&registry, name)?)))

@@ -8,7 +8,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use cbb_api::access::Permission;
 use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, RefusedSegment, SalvageRequest, SalvageResponse};
-use cbb_control_state::{Command, RetentionCommand, SalvagedEnd};
+use cbb_control_state::{Command, Precondition, RetentionCommand, SalvagedEnd};
 use cbb_format::{ChainId, Segment, SequenceSet};
 use cbb_replica::SubmitError;
 use cbb_server::history::{CopyStatus, find_salvaged_copies, find_unlinked_starts};
@@ -23,7 +23,7 @@ use crate::{AppState, HttpError, Json, Principal};
 
 const MAX_CONCURRENT_SEGMENTS: usize = 64;
 const EXPIRED_CAUSE: &str = "retention has deleted the entries at these sequences; \
-    if the spool has other events there, or to store them again, add --include-expired";
+    if the spool has other events there, or to store them again, let an administrator let an administrator add --include-expired";
 const UNKNOWN_CAUSE: &str = "the entries at these sequences are in the archive, which is unavailable; \
     repeat the command later, or add --include-expired to store a possible copy";
 
@@ -43,6 +43,10 @@ async fn salvage_segments(
     let robot = find_robot(&registry, &request.robot)?;
     let site = get_site_name(&registry, robot.site_history.last().map(|site_interval| site_interval.site));
     principal.authorize_owner(Permission::ManageRobots, site, &format!("robot {:?}", request.robot))?;
+    if request.include_expired {
+        // It also serves the withheld uploads at these sequences, as `cbb retention release` does.
+        principal.authorize_all_sites(Permission::Administer)?;
+    }
     let segment_count = request.segments_base64.len();
     if segment_count.max(request.unanchored_ends.len()) > MAX_SALVAGED_SEGMENTS {
         return Err(HttpError::invalid_input(format!(
@@ -56,7 +60,8 @@ async fn salvage_segments(
         let (time, ends) = (state.node.get_wall_time(), request.spool_ends.iter().take(MAX_SALVAGED_SEGMENTS));
         let ends = ends.map(|end| (end.chain, SalvagedEnd { last_sequence: end.last_sequence, time }));
         let ends = ends.filter(|(chain, _)| robot.has_chain(*chain)).collect();
-        let command = Command::Retention(RetentionCommand::RecordSalvage(ends));
+        let command = Command::Retention(RetentionCommand::RecordSalvage(ends))
+            .require([Precondition::RobotIsAtSite { robot: robot.id, site: robot.get_site() }]);
         state.propose_audited(&principal, "robot.salvage", Some(site), &request, command).await?;
         return Ok(Json(SalvageResponse { refused: Vec::new(), unlinked: Vec::new() }));
     }

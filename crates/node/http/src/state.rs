@@ -11,7 +11,9 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cbb_api::degradation::Degradation;
 use cbb_api::gaps::{UNARCHIVED_HEADER, UnarchivedChange};
-use cbb_control_state::{AccessCommand, CaseCommand, Command, ControlState, Outcome, TriggerCommand};
+use cbb_control_state::{
+    AccessCommand, CaseCommand, Command, ConditionalCommand, ControlState, Outcome, TriggerCommand,
+};
 use cbb_query::RECEIPT_MARGIN_NS;
 use cbb_server::Node;
 use cbb_server::audit::AuditedAction;
@@ -180,13 +182,15 @@ impl AppState {
     }
 
     /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.
+    ///
+    /// A check of the caller that a concurrent command can invalidate must be a precondition of `command`.
     pub async fn propose_audited(
         &self,
         principal: &Principal,
         action: &str,
         site: Option<&str>,
         details: &(impl Serialize + Sync),
-        command: Command,
+        command: impl Into<ConditionalCommand>,
     ) -> Result<Outcome, HttpError> {
         self.propose_audited_actions(principal, action, repeat_at_sites(site, details)?, command).await
     }
@@ -210,8 +214,9 @@ impl AppState {
         principal: &Principal,
         action: &str,
         actions: SiteActions,
-        command: Command,
+        command: impl Into<ConditionalCommand>,
     ) -> Result<Outcome, HttpError> {
+        let ConditionalCommand { command, preconditions } = command.into();
         self.node
             .check_id_assignment(&command)
             .await
@@ -221,13 +226,14 @@ impl AppState {
         if let Some(gap) = state.find_open_gap().filter(|_| command.assigns_id()) {
             return Err(HttpError::new(cbb_api::ErrorCode::Conflict, gap.describe()));
         }
+        state.check_preconditions(&preconditions)?;
         state.apply(command.clone())?;
         self.record_actions(principal, action, actions).await?;
         let (revocations, change) = (command.list_revocations(), classify_change(&command));
         for head_command in self.node.queries.list_revocation_head_commands(&revocations).await {
             self.node.control.propose(head_command).await?;
         }
-        let outcome = self.node.control.propose(command).await?;
+        let outcome = self.node.control.propose_conditional(command.require(preconditions)).await?;
         if change.is_some()
             && let Err(cause) = record_changes(&self.node).await
         {

@@ -6,7 +6,8 @@ use cbb_api::cases::{CreateTrigger, CreatedTrigger, NameRequest, SetWebhookDesti
 use cbb_api::external::parse_secure_url;
 use cbb_cases::describe_trigger;
 use cbb_control_state::{
-    Command, CommandError, ControlState, Trigger, TriggerCommand, TriggerProgress, TriggerRule, TriggerWebhook,
+    Command, CommandError, ControlState, Precondition, Trigger, TriggerCommand, TriggerProgress, TriggerRule,
+    TriggerWebhook,
 };
 use cbb_format::NANOSECONDS_PER_SECOND;
 use cbb_query::StreamFilter;
@@ -136,8 +137,10 @@ async fn delete_trigger(
         principal.authorize_owner(Permission::ManageHolds, site, &subject)?;
     }
     principal.authorize_creator(&trigger.owner, &subject)?;
-    let (actions, command) = (describe_action(&registry, &principal, trigger)?, TriggerCommand::Delete { name });
-    state.propose_audited_actions(&principal, "trigger.delete", actions, Command::Trigger(command)).await?;
+    let actions = describe_action(&registry, &principal, trigger)?;
+    let precondition = Precondition::TriggerHasId { name: name.clone(), id: trigger.id };
+    let command = Command::Trigger(TriggerCommand::Delete { name }).require([precondition]);
+    state.propose_audited_actions(&principal, "trigger.delete", actions, command).await?;
     Ok(Json(describe_trigger(&registry, trigger, &principal.get_scope())))
 }
 

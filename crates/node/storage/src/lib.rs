@@ -46,6 +46,7 @@ mod recovery;
 mod repair;
 mod repair_jobs;
 mod reread;
+mod robot_sizes;
 mod scattered;
 mod scrub;
 mod seals;

@@ -1,6 +1,5 @@
 //! The store's public handle.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_format::{
@@ -23,7 +22,6 @@ use crate::reader::Reader;
 use crate::recovery::recover;
 use crate::scrub::{run_scrubber, scrub_files};
 use crate::search::{Order, Search};
-use crate::streams::Stream;
 use crate::tables::Tables;
 use crate::{
     DamageReport, DiskHealth, Fork, InsertOutcome, Priority, RecordPage, ScrubProgress, StoreConfig, StoreError,
@@ -410,32 +408,6 @@ impl Store {
     pub fn get_free_bytes(&self) -> u64 {
         let disk = &self.reader.disk;
         disk.counters.available_bytes.get().saturating_sub(disk.config.reserved_disk_bytes)
-    }
-
-    /// Returns an upper estimate of the bytes of each robot on this disk: the size of its entries before compression,
-    /// scaled up if the store is larger than all of those. The store does not know how well one robot's data compresses.
-    pub fn estimate_robot_bytes(&self) -> BTreeMap<RobotId, u64> {
-        /// The size of an entry without its payload, before compression.
-        const ENTRY_BYTES: u64 = 100;
-        let compute_weight = |summary: &Summary| {
-            let SequenceRange { first, last } = summary.range.sequences;
-            summary.payload_bytes as f64 + (last - first + 1) as f64 * ENTRY_BYTES as f64
-        };
-        let streams = &self.reader.tables.streams;
-        let mut weights = BTreeMap::<RobotId, f64>::new();
-        let sum_recent_weights = |stream: &Stream| stream.iter_recent_summaries().map(compute_weight).sum::<f64>();
-        for (robot, weight) in streams
-            .map_all(|stream| (!stream.durable.is_empty()).then(|| (stream.key.robot, sum_recent_weights(stream))))
-        {
-            *weights.entry(robot).or_default() += weight;
-        }
-        let (catalog, is_shared) = (streams.get_catalog(), self.reader.cold.has_shared_tier());
-        let is_local = |file| !(is_shared && catalog.manifest.files.get(file).is_some_and(|file| file.has_extents));
-        for root in catalog.roots.iter().filter(|(file, _)| is_local(*file)).flat_map(|(_, roots)| roots.iter()) {
-            weights.entry(root.summary.stream.robot).and_modify(|weight| *weight += compute_weight(&root.summary));
-        }
-        let scale = (self.get_stats().stored_bytes as f64 / weights.values().sum::<f64>().max(1.0)).max(1.0);
-        weights.into_iter().map(|(robot, weight)| (robot, (weight * scale) as u64)).collect()
     }
 
     /// Returns the current counters and gauges.

@@ -109,9 +109,9 @@ impl Stream {
         self.durable.get_layers().len() > 1 || !self.clocks.is_ascending(&self.durable)
     }
 
-    /// Returns the summaries of the durable blocks that are in no index.
-    pub fn iter_recent_summaries(&self) -> impl Iterator<Item = &Summary> {
-        self.recent.iter().map(|(_, node)| node.get_summary())
+    /// Returns the durable blocks that are in no index.
+    pub fn iter_recent_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.recent.iter().map(|(_, node)| node)
     }
 
     pub fn get_status(&self) -> StreamStatus {

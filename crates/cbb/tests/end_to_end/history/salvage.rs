@@ -37,6 +37,9 @@ async fn salvage_of_an_old_copy_revives_no_expired_payload() {
     cluster.run("robot salvage copy").await.assert_error(3, "retention has deleted");
     assert_eq!(count_payloads(&cluster, start, "impact").await, 1);
     assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
+    cluster.run("token create bob --role operator --output bob.toml").await.assert_success();
+    assert_ne!(cluster.run("robot salvage copy --include-expired --config bob.toml").await.status, 0);
+    assert_eq!(count_payloads(&cluster, start, "lidar").await, 0);
     cluster.run("robot salvage copy --include-expired").await.assert_success();
     assert_eq!(count_payloads(&cluster, start, "lidar").await, 1);
 }

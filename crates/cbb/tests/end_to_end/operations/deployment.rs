@@ -175,6 +175,34 @@ async fn all_nodes_move_to_new_addresses_at_once() {
 }
 
 #[tokio::test]
+async fn node_update_moves_all_nodes_without_a_majority() {
+    // One of four nodes has no vote, so no leader sends it the state.
+    let cluster = TestCluster::start_with(4, "").await;
+    cluster.nodes.stop().await.unwrap();
+    let addresses = [0; 4].map(|_| reserve_addresses(&cluster.get_path("")).unwrap()[0].to_string());
+    for (index, address) in addresses.iter().enumerate() {
+        let old_address = cluster.nodes.get_node_config(index).listen_address.to_string();
+        edit_file(&cluster.nodes.get_node_config_path(index), |text: String| text.replace(&old_address, address));
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    for (index, address) in addresses.iter().enumerate() {
+        wait_until("the address is registered or pending", async || {
+            let output = cluster.run(&format!("node update node-{} --address {address}", index + 1)).await;
+            (output.status == 0 || output.stderr.contains("is not registered yet")).then_some(())
+        })
+        .await;
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+    wait_until("every address is registered", async || {
+        let nodes = super::list_nodes(&cluster).await;
+        nodes.iter().zip(&addresses).all(|(node, address)| node["address"] == **address).then_some(())
+    })
+    .await;
+    cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
+    crate::robot_session::run_agent(&cluster, "cart", "", r#"{"type": "brake"}"#).await.assert_success();
+}
+
+#[tokio::test]
 async fn node_serves_an_ipv6_host_in_brackets() {
     if std::net::TcpListener::bind("[::1]:0").is_err() {
         return eprintln!("SKIPPED: the machine has no IPv6 loopback address");

@@ -10,6 +10,7 @@ use crate::http::{create_http_client, get_loopback_address, read_administrator_t
 use crate::ingest::raw_robot::RawRobot;
 use crate::monitoring::find_leader_index;
 use crate::node_faults::{FAULT_SETTING, cut_links, set_faults, wait_for_problem};
+use crate::operations::backup::import::wait_for_copies;
 use crate::robot_session::{enroll_robot, run_agent, run_query, select_since};
 
 async fn fill_disk(cluster: &TestCluster, index: usize) {
@@ -115,6 +116,56 @@ async fn full_replica_is_replaced_after_the_grace_period() {
     fill_disk(&cluster, replicas[1]).await;
     run_agent(&cluster, "cart", "", r#"{"type": "after"}"#).await.assert_success();
     assert_eq!(list_field(&run_query(&cluster, &select_since(start)).await["events"], "type"), ["before", "after"]);
+}
+
+#[tokio::test]
+async fn dead_node_is_replaced_only_where_the_stored_size_of_its_shard_fits() {
+    const RESERVED_BYTES: u64 = 512 << 20;
+    let cluster = TestCluster::start_with(4, FAULT_SETTING).await;
+    let set_free_bytes = |byte_count| {
+        let faults = NodeFaults { available_bytes: Some(RESERVED_BYTES + byte_count), ..NodeFaults::default() };
+        set_faults(&cluster, 3, faults);
+    };
+    let count_moved_shards = async || {
+        let shards = cluster.run("placement --format json").await.parse_json()["shards"].take();
+        shards.as_array().unwrap().iter().filter(|shard| shard["replicas"].to_string().contains("node-4")).count()
+    };
+    for command_line in [
+        "placement --replacement-grace 5s",
+        "node drain node-4",
+        "site create depot",
+        "robot enroll text --site depot --robot-dir text",
+        "robot enroll camera --site plant --robot-dir camera",
+    ] {
+        cluster.run(command_line).await.assert_success();
+    }
+    // Each shard has 8 MB before compression. After it, one has 4 MB, and the other almost nothing.
+    let create_image = |index: u32| {
+        let digests = (0..3200_u32).map(|part| cbb_crypto::sha256(&[&index.to_le_bytes(), &part.to_le_bytes()]));
+        json!({"type": "image", "payload": String::from_iter(digests.map(|digest| digest.to_string()))}).to_string()
+    };
+    run_agent(&cluster, "camera", "", &Vec::from_iter((0..40).map(create_image)).join("\n")).await.assert_success();
+    let text = json!({"type": "log", "payload": "a".repeat(200_000)}).to_string();
+    run_agent(&cluster, "text", "", &vec![text; 40].join("\n")).await.assert_success();
+    wait_for_copies(&cluster).await;
+    set_free_bytes(2 << 20);
+    // A node reports its disk at its start, so the leader then has no outdated size.
+    cluster.nodes.stop().await.unwrap();
+    for index in 0..4 {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    cluster.nodes.wait_until_ready().await.unwrap();
+    cluster.run("node activate node-4").await.assert_success();
+
+    cluster.nodes.kill_node(2).await.unwrap();
+    wait_until("the status names one shard", async || {
+        let output = cluster.run("status").await.stdout;
+        (output.contains("has the free space for shard") && output.contains("shard_count=1")).then_some(())
+    })
+    .await;
+    assert_eq!(count_moved_shards().await, 1);
+    set_free_bytes(16 << 20);
+    wait_until("both shards have moved", async || (count_moved_shards().await == 2).then_some(())).await;
 }
 
 #[tokio::test]

@@ -101,6 +101,15 @@ async fn drain_moves_the_audit_log_to_the_remaining_nodes() {
 }
 
 #[tokio::test]
+async fn drain_does_not_end_while_its_node_does_not_answer() {
+    let cluster = TestCluster::start_with(4, "").await;
+    cluster.run("node drain node-4").await.assert_success();
+    cluster.nodes.kill_node(3).await.unwrap();
+    assert_eq!(cluster.run("node drain node-4 --timeout 1s").await.status, 3);
+    cluster.run("node remove node-4").await.assert_success();
+}
+
+#[tokio::test]
 async fn dead_leader_gets_its_third_copies_replaced_under_load() {
     let cluster = TestCluster::start_with(4, "").await;
     cluster.run("placement --replacement-grace 5s --min-shard-load 150 --max-shard-load 150").await.assert_success();

@@ -4,6 +4,7 @@ mod cluster;
 mod membership;
 mod network;
 mod outbox;
+mod preconditions;
 mod random_faults;
 mod recovery;
 mod replication;

@@ -13,7 +13,7 @@ pub use crate::placement_settings::PlacementSettings;
 pub use crate::replica_groups::{GroupCommand, ReplicaGroups};
 pub use disk_usage::DiskUsage;
 pub use groups::plan_replica_groups;
-pub use planner::{ClusterHealth, plan_changes};
+pub use planner::{ClusterHealth, list_oversized_shards, plan_changes};
 pub use voters::choose_voters;
 
 use crate::{ControlState, REPLICA_COUNT};

@@ -36,17 +36,8 @@ pub struct ClusterHealth {
 /// Returns the next commands that bring `state` closer to three well placed replicas per shard and
 /// an even load. It changes at most one replica per shard, and is empty when nothing can improve.
 pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command> {
-    let mut copy_counts = BTreeMap::new();
-    for shard in state.shards.iter() {
-        for node in shard.replicas.iter().filter(|node| !shard.copied_by.contains(node)) {
-            *copy_counts.entry(*node).or_default() += 1;
-        }
-    }
-    let (changed, commands, loads, site_loads) = Default::default();
-    let mut planner = Planner { state: state.clone(), health, copy_counts, loads, site_loads, changed, commands };
-    state.shards.iter().for_each(|shard| planner.replace_failed_replica(shard));
-    state.shards.iter().for_each(|shard| planner.restore_write_quorum(shard));
-    state.shards.iter().for_each(|shard| planner.move_misplaced_replica(shard));
+    let mut planner = Planner::new(state.clone(), health);
+    planner.repair_shards();
     state.shards.iter().for_each(|shard| planner.split_overloaded_shard(shard));
     state.shards.iter().for_each(|shard| planner.advance_to_destination(shard));
     for shard in planner.state.shards.clone().iter() {
@@ -62,13 +53,21 @@ pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command
     planner.commands
 }
 
-/// What a move does if no node is known to have room. A shard's size is an upper estimate, so it may still fit.
-#[derive(Clone, Copy, PartialEq)]
-enum MoveKind {
-    /// It takes any node that can write, because a copy is gone or an operator has asked for the move.
-    Required,
-    /// It does not happen. Otherwise the shard could fill its target, and move back and forth.
-    Optional,
+/// Returns the shards of which a replica must move, and cannot only because no node has room for the shard.
+pub fn list_oversized_shards(state: &ControlState, health: &ClusterHealth) -> BTreeSet<ShardId> {
+    let list_moved_shards = |health: &ClusterHealth| {
+        let mut planner = Planner::new(state.clone(), health);
+        // A move that only waits for other copies has room.
+        planner.state.settings.max_copies_per_node = u32::MAX;
+        planner.repair_shards();
+        (planner.changed, planner.commands.len() < MAX_PLAN_LENGTH)
+    };
+    match list_moved_shards(health) {
+        (moved_shards, true) => {
+            &list_moved_shards(&ClusterHealth { disk_usages: BTreeMap::new(), ..health.clone() }).0 - &moved_shards
+        }
+        (_, false) => BTreeSet::new(),
+    }
 }
 
 struct Planner<'a> {
@@ -85,7 +84,26 @@ struct Planner<'a> {
     commands: Vec<Command>,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    fn new(state: ControlState, health: &'a ClusterHealth) -> Self {
+        let mut copy_counts = BTreeMap::new();
+        for shard in state.shards.iter() {
+            for node in shard.replicas.iter().filter(|node| !shard.copied_by.contains(node)) {
+                *copy_counts.entry(*node).or_default() += 1;
+            }
+        }
+        let (changed, commands, loads, site_loads) = Default::default();
+        Self { state, health, copy_counts, loads, site_loads, changed, commands }
+    }
+
+    /// Plans the moves that redundancy or an operator requires, the most urgent first.
+    fn repair_shards(&mut self) {
+        let shards = self.state.shards.clone();
+        shards.iter().for_each(|shard| self.replace_failed_replica(shard));
+        shards.iter().for_each(|shard| self.restore_write_quorum(shard));
+        shards.iter().for_each(|shard| self.move_misplaced_replica(shard));
+    }
+
     /// Restores the third copy without waiting for running copies, because redundancy comes first.
     /// If no third failure domain has a node for the copy, the copy goes to one of the other two.
     fn replace_failed_replica(&mut self, shard: &Shard) {
@@ -94,8 +112,8 @@ impl Planner<'_> {
         let is_failed =
             |id: &NodeId| self.state.nodes.is_gone(*id) || (live_count >= QUORUM_SIZE && self.health.dead.contains(id));
         let replacement = shard.replicas.into_iter().filter(is_failed).find_map(|failed| {
-            let target = self.choose_target(shard, failed, MoveKind::Required, |_| true);
-            Some((failed, target.or_else(|| self.choose_target_in_used_domain(shard, failed, MoveKind::Required))?))
+            let target = self.choose_target(shard, failed, |_| true);
+            Some((failed, target.or_else(|| self.choose_target_in_used_domain(shard, failed))?))
         });
         if let Some((failed, target)) = replacement {
             self.replace_replica(shard, failed, target);
@@ -110,7 +128,7 @@ impl Planner<'_> {
             && !self.state.nodes.is_write_quorum(live_replicas().filter(|id| !self.health.unwritable.contains(id)))
             && !self.changed.contains(&shard.id)
             && let Some(source) = self.find_replica_in_shared_domain(shard)
-            && let Some(target) = self.choose_target(shard, source, MoveKind::Required, |_| true)
+            && let Some(target) = self.choose_target(shard, source, |_| true)
         {
             self.replace_replica(shard, source, target);
         }
@@ -126,12 +144,10 @@ impl Planner<'_> {
         let is_unfit = |id: &NodeId| self.state.nodes.get(*id).is_some_and(|node| !node.can_store(site));
         let sources = shard.replicas.into_iter().filter(|id| is_unfit(id) || has_failed_disk(id)).chain(shared_replica);
         let replacement = sources.filter(|source| self.can_move_replica(shard, *source)).find_map(|source| {
-            let kind = if is_unfit(&source) { MoveKind::Required } else { MoveKind::Optional };
             // A shard that is written in two failure domains already loses nothing by staying in two.
             let can_share_domain = has_failed_disk(&source) || shared_replica.is_some() && is_unfit(&source);
-            let choose_fallback =
-                || self.choose_target_in_used_domain(shard, source, kind).filter(|_| can_share_domain);
-            Some((source, self.choose_target(shard, source, kind, |_| true).or_else(choose_fallback)?))
+            let choose_fallback = || self.choose_target_in_used_domain(shard, source).filter(|_| can_share_domain);
+            Some((source, self.choose_target(shard, source, |_| true).or_else(choose_fallback)?))
         });
         // Waiting for the best target moves each replica once.
         if let Some((source, target)) = replacement.filter(|(_, target)| self.can_copy(*target)) {
@@ -266,7 +282,7 @@ impl Planner<'_> {
                         && self.can_copy(node.id)
                         && !self.state.spans_groups(others.clone().copied().chain([node.id]), site)
                 };
-                Some((shard, self.choose_target(shard, source, MoveKind::Optional, is_candidate)?))
+                Some((shard, self.choose_target(shard, source, is_candidate)?))
             });
             if let Some((shard, target)) = replica_move {
                 self.replace_replica(shard, source, target);
@@ -327,8 +343,8 @@ impl Planner<'_> {
             return true;
         };
         let compute_required_bytes = |shard: &Shard| {
-            let sizes = shard.replicas.iter().filter_map(|id| Some(usages.get(id)?.get_shard_bytes(shard.id)));
-            usage.compute_required_bytes(shard.id, sizes.max().unwrap_or(0))
+            let sources = Vec::from_iter(shard.replicas.iter().filter_map(|id| usages.get(id).map(Arc::as_ref)));
+            usage.compute_required_bytes(shard.id, &sources)
         };
         let copies = self.state.shards.iter_node(node).filter(|copy| copy.replicas.contains(&node));
         let incomplete_copies = copies.filter(|copy| !copy.copied_by.contains(&node)).map(|copy| &**copy);
@@ -342,40 +358,24 @@ impl Planner<'_> {
     }
 
     /// Returns a node to replace `source` in a failure domain that the other two replicas lack.
-    fn choose_target(
-        &self,
-        shard: &Shard,
-        source: NodeId,
-        kind: MoveKind,
-        accept: impl Fn(&Node) -> bool,
-    ) -> Option<NodeId> {
+    fn choose_target(&self, shard: &Shard, source: NodeId, accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
         let others: Vec<NodeId> = shard.replicas.into_iter().filter(|node| *node != source).collect();
-        self.choose_node_by_room(shard, &others, kind, |node| node.id != source && accept(node))
+        self.choose_node_by_room(shard, &others, |node| node.id != source && accept(node))
     }
 
     /// Returns a node to replace `source` in any failure domain, if the other two replicas are a write quorum.
-    fn choose_target_in_used_domain(&self, shard: &Shard, source: NodeId, kind: MoveKind) -> Option<NodeId> {
+    fn choose_target_in_used_domain(&self, shard: &Shard, source: NodeId) -> Option<NodeId> {
         let others = shard.replicas.into_iter().filter(|node| *node != source);
-        let choose_node = || self.choose_node_by_room(shard, &[], kind, |node| !shard.replicas.contains(&node.id));
+        let choose_node = || self.choose_node_by_room(shard, &[], |node| !shard.replicas.contains(&node.id));
         self.state.nodes.is_write_quorum(others).then(choose_node)?
     }
 
-    /// Returns the best node for a copy of `shard` beside `others`, among those that can write and that `accept` accepts.
-    fn choose_node_by_room(
-        &self,
-        shard: &Shard,
-        others: &[NodeId],
-        kind: MoveKind,
-        accept: impl Fn(&Node) -> bool,
-    ) -> Option<NodeId> {
+    /// Returns the best node for a copy of `shard` beside `others`, among those that have room and that `accept` accepts.
+    /// A copy that does not fit would never complete, and would take a writable replica from each other shard of its target.
+    fn choose_node_by_room(&self, shard: &Shard, others: &[NodeId], accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
         let site = self.state.sites.get(shard.site)?;
-        let choose_node = |needs_room: bool| {
-            let is_candidate = |node: &Node| {
-                self.can_receive(node.id) && accept(node) && (!needs_room || self.has_room(node.id, shard))
-            };
-            self.state.choose_node(site, others, is_candidate)
-        };
-        choose_node(true).or_else(|| (kind == MoveKind::Required).then(|| choose_node(false))?)
+        let is_candidate = |node: &Node| self.can_receive(node.id) && accept(node) && self.has_room(node.id, shard);
+        self.state.choose_node(site, others, is_candidate)
     }
 
     fn replace_replica(&mut self, shard: &Shard, source: NodeId, target: NodeId) {

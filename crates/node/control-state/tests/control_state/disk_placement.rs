@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_control_state::placement::{ClusterHealth, DiskUsage, plan_changes};
+use cbb_control_state::placement::{ClusterHealth, DiskUsage, list_oversized_shards, plan_changes};
 use cbb_control_state::*;
 use cbb_format::NodeId;
 
@@ -17,7 +17,7 @@ fn create_cluster(domain: u32, free_bytes: u64) -> (ControlState, ClusterHealth,
     (0..4).for_each(|_| _ = populate_site(&mut state, 1));
     let first_node = state.nodes.iter().next().unwrap().id;
     let shard_bytes = state.shards.iter().map(|shard| (shard.id, SHARD_BYTES)).collect();
-    let usage = Arc::new(DiskUsage { free_bytes: 0, shard_bytes });
+    let usage = Arc::new(DiskUsage { shard_bytes, ..DiskUsage::default() });
     let mut health = ClusterHealth::default();
     health.disk_usages.extend(state.nodes.iter().map(|node| (node.id, usage.clone())));
     let spare_node = add_node(&mut state, domain, Labels::default());
@@ -66,15 +66,40 @@ fn shards_leave_a_failed_disk_only_while_they_fit() {
     }
 }
 
-#[test]
-fn dead_or_drained_node_is_replaced_although_the_estimates_do_not_fit() {
-    let (state, health, [source, spare_node]) = create_cluster(0, 4 * SHARD_BYTES);
+/// Returns the two ways in which every shard of `source` must move: its death, and its drain.
+fn remove_source(state: &ControlState, health: &ClusterHealth, source: NodeId) -> [(ControlState, ClusterHealth); 2] {
     let sources = BTreeSet::from([source]);
     let dead = ClusterHealth { live: &health.live - &sources, dead: sources, ..health.clone() };
-    assert_eq!(count_moved_shards(state.clone(), dead, spare_node), 4);
-    let mut draining = state;
+    let mut draining = state.clone();
     set_status(&mut draining, source, NodeStatus::Draining).unwrap();
-    assert_eq!(count_moved_shards(draining, health, spare_node), 4);
+    [(state.clone(), dead), (draining, health.clone())]
+}
+
+#[test]
+fn shards_of_a_dead_or_drained_node_move_only_while_they_fit() {
+    for (free_bytes, expected_count) in [(SHARD_BYTES / 2, 0), (3 * SHARD_BYTES, 2), (5 * SHARD_BYTES, 4)] {
+        let (state, health, [source, spare_node]) = create_cluster(0, free_bytes);
+        assert_eq!(list_oversized_shards(&state, &health), BTreeSet::new());
+        for (state, health) in remove_source(&state, &health, source) {
+            assert_eq!(list_oversized_shards(&state, &health).len(), 4 - expected_count, "free_bytes={free_bytes}");
+            assert_eq!(count_moved_shards(state, health, spare_node), expected_count, "free_bytes={free_bytes}");
+        }
+    }
+}
+
+#[test]
+fn dead_or_drained_node_is_replaced_although_the_estimates_do_not_fit() {
+    let (state, mut health, [source, spare_node]) = create_cluster(0, 5 * SHARD_BYTES);
+    for usage in health.disk_usages.values_mut().map(Arc::make_mut) {
+        usage.shard_bytes.values_mut().for_each(|byte_count| *byte_count *= 10);
+    }
+    for (state, mut health) in remove_source(&state, &health, source) {
+        assert_eq!(list_oversized_shards(&state, &health).len(), 4);
+        let replica = state.nodes.iter().nth(1).unwrap().id;
+        let measured_bytes = state.shards.iter().map(|shard| (shard.id, SHARD_BYTES)).collect();
+        Arc::make_mut(health.disk_usages.get_mut(&replica).unwrap()).measured_bytes = measured_bytes;
+        assert_eq!(count_moved_shards(state, health, spare_node), 4);
+    }
 }
 
 #[test]

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use cbb_consensus::{Control, ControlError};
 use cbb_control_state::{
-    Annotation, Command, ControlState, DiskOwner, ImportCommand, LineageCommand, QUORUM_SIZE, RECOVERY_PASS_COUNT,
+    Annotation, Command, ConditionalCommand, ControlState, DiskOwner, ImportCommand, LineageCommand, Precondition,
+    QUORUM_SIZE, RECOVERY_PASS_COUNT,
 };
 use cbb_format::{
     Finding, FindingKind, FleetId, NodeId, RobotId, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary,
@@ -292,7 +293,12 @@ pub fn describe_pending_imports(state: &ControlState) -> impl Iterator<Item = St
 }
 
 /// Returns the command that ends the pending import `name`, and records what can be lost with it.
-pub fn create_abandon_command(node: &Node, state: &ControlState, name: &str, actor: &str) -> Option<Command> {
+pub fn create_abandon_command(
+    node: &Node,
+    state: &ControlState,
+    name: &str,
+    actor: &str,
+) -> Option<ConditionalCommand> {
     let import = state.imports.get(name)?;
     let (detail, robots) = match import.lost_nodes.is_empty() {
         true => (
@@ -314,5 +320,7 @@ pub fn create_abandon_command(node: &Node, state: &ControlState, name: &str, act
     };
     let reports =
         robots.into_iter().map(|robot| Command::ReportFinding(Box::new(Finding { robot, ..finding.clone() })));
-    Some(Command::Atomic(reports.chain([Command::Import(ImportCommand::Finish { name: name.to_owned() })]).collect()))
+    let commands = reports.chain([Command::Import(ImportCommand::Finish { name: name.to_owned() })]).collect();
+    let precondition = Precondition::ImportIsPending { name: name.to_owned(), import: import.clone() };
+    Some(Command::Atomic(commands).require([precondition]))
 }

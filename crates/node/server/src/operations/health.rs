@@ -1,11 +1,12 @@
 //! Asks the members which of their copies are complete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::operations::NodeHealth;
-use cbb_format::NodeId;
+use cbb_control_state::Shard;
+use cbb_format::{NodeId, ShardId};
 use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::DiskHealth;
 use futures::future::join_all;
@@ -19,6 +20,8 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 struct GetHealth {
     version: u64,
+    /// The shards of which the node is a replica at `version`. A node that lags would miss the moves of the others.
+    shards: BTreeSet<ShardId>,
 }
 
 impl Rpc for GetHealth {
@@ -29,7 +32,7 @@ impl Rpc for GetHealth {
 
 pub(super) fn register_handler(node: &Arc<Node>) {
     let incarnation = node.platform.generate_random();
-    super::register(node, move |node, GetHealth { version }| async move {
+    super::register(node, move |node, GetHealth { version, shards }| async move {
         let is_current = tokio::time::timeout(HEALTH_TIMEOUT / 2, node.control.wait_for_version(version)).await.is_ok();
         let state = node.control.get_state();
         let incomplete_shards = (state.shards.iter_node(node.id))
@@ -38,8 +41,12 @@ pub(super) fn register_handler(node: &Arc<Node>) {
                 is_copying || !node.replica.is_up_to_date(shard.id)
             })
             .map(|shard| shard.id.0);
-        let foreign_robots = (node.store.list_robots().into_iter())
-            .filter(|robot| state.get_robot_shard(*robot).is_some_and(|shard| !shard.replicas.contains(&node.id)));
+        let is_foreign = |shard: &Arc<Shard>| match is_current {
+            true => !shard.replicas.contains(&node.id),
+            false => !shards.contains(&shard.id),
+        };
+        let foreign_robots =
+            node.store.list_robots().into_iter().filter(|robot| state.get_robot_shard(*robot).is_some_and(is_foreign));
         Ok(NodeHealth {
             incarnation,
             can_vote: is_current && node.control.get_status().can_vote,
@@ -53,8 +60,10 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 
 /// Returns the health of those of `members` that answer.
 pub async fn fetch_health(node: &Node, members: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, NodeHealth> {
-    let request = GetHealth { version: node.control.get_state().version };
+    let state = node.control.get_state();
     let calls = members.into_iter().map(|member| {
+        let shards = state.shards.iter_node(member).filter(|shard| shard.replicas.contains(&member));
+        let request = GetHealth { version: state.version, shards: shards.map(|shard| shard.id).collect() };
         let call = node.mesh.call(member, &request, HEALTH_TIMEOUT);
         async move { Some((member, call.await.ok()?.ok()?)) }
     });

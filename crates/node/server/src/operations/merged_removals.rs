@@ -3,7 +3,7 @@
 use std::sync::Weak;
 use std::time::Duration;
 
-use cbb_control_state::{Command, ControlState, MERGE_ACTOR, NodeStatus, Role};
+use cbb_control_state::{Command, ControlState, MERGE_ACTOR, NodeStatus, Precondition, Role};
 use serde_json::json;
 
 use super::removal::{check_removable, create_authority_command};
@@ -46,17 +46,15 @@ async fn advance_removal(
         let is_pending = state.iter_merged_removals().any(|other| other.id == member.id);
         is_pending.then(|| ControlState::clone(&state)).ok_or("the removal was cancelled")
     };
+    let preconditions = [Precondition::RemovalIsMerged(member.id)];
     let mut state = get_pending_state()?;
     if member.status == NodeStatus::Active {
         // Each refused proposal would be an entry of the Raft log.
         state.apply(create_command(NodeStatus::Draining))?;
-        node.control.propose(create_command(NodeStatus::Draining)).await?;
+        node.control.propose_conditional(create_command(NodeStatus::Draining).require(preconditions)).await?;
         return Ok(());
     }
-    if state.shards.iter_node(member.id).next().is_some()
-        || node.control.get_status().voters.contains(&member.id)
-        || check_removable(node, &state, member).await.is_err()
-    {
+    if node.control.get_status().voters.contains(&member.id) || check_removable(node, &state, member).await.is_err() {
         return Ok(());
     }
     node.audit.prepare_removal(member.id).await;
@@ -67,6 +65,7 @@ async fn advance_removal(
         .await?;
     let (mut state, removal) = (get_pending_state()?, create_command(NodeStatus::Removed));
     state.apply(removal.clone())?;
-    node.control.propose(Command::Atomic(vec![removal, create_authority_command(node, &state)?])).await?;
+    let command = Command::Atomic(vec![removal, create_authority_command(node, &state)?]);
+    node.control.propose_conditional(command.require(preconditions)).await?;
     Ok(())
 }

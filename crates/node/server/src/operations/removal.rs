@@ -26,7 +26,7 @@ pub enum RemovalBlocker {
     Pending(String),
 }
 
-/// The registry refuses to remove a replica. This adds what only the running `member` knows.
+/// Checks that `member` has no shard in `registry`, and has handed over what only it knows of.
 pub async fn check_removable(
     node: &Node,
     registry: &ControlState,
@@ -42,9 +42,19 @@ pub async fn check_removable(
         }
         return Err(RemovalBlocker::Pending(format!("{shard_count} shard(s) of node {name} are still moving")));
     }
+    // The command would succeed if the last shard moved meanwhile, whose data the member has yet to hand over.
+    if shard_count > 0 {
+        return Err(refuse(format!(
+            "node {name} still holds {shard_count} shard(s); drain it, or declare it lost, and wait until they have moved"
+        )));
+    }
     let is_voter = node.control.get_status().voters.contains(&member.id);
     let message = match fetch_health(node, [member.id]).await.remove(&member.id) {
-        _ if shard_count > 0 => return Ok(()),
+        None if node.control.is_node_live(member.id) && !node.control.is_declared_lost(member.id) => {
+            return Err(RemovalBlocker::Pending(format!(
+                "node {name} runs, and has not reported what it still stores"
+            )));
+        }
         Some(health) if health.foreign_robot_count > 0 => {
             format!("node {name} has not yet handed over the data of {} robot(s)", health.foreign_robot_count)
         }

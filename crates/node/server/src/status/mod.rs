@@ -1,6 +1,7 @@
 //! The status of this node and of the cluster.
 
 mod cluster;
+mod disk_usage;
 mod node;
 mod robots;
 mod samples;
@@ -16,6 +17,7 @@ use crate::Node;
 /// Starts sampling rates, and answering peers' requests for status.
 pub(crate) fn start_reporting(node: &Arc<Node>) {
     node.tasks.spawn(samples::record_samples(Arc::downgrade(node)));
+    node.tasks.spawn(disk_usage::report_measurements(node.control.clone(), node.store.clone(), node.replica.clone()));
     cluster::register_handler(node);
     robots::register_handler(node);
 }

@@ -173,6 +173,10 @@ async fn estimates_no_less_than_an_incompressible_robot_stores_beside_a_compress
     for _ in 0..2 {
         let byte_counts = Vec::from_iter(store.estimate_robot_bytes().into_values().map(|count| count as usize));
         assert!((100 * PAYLOAD_BYTES..150 * PAYLOAD_BYTES).contains(&byte_counts[0]), "{byte_counts:?}");
+        let measured = Vec::from_iter(store.measure_robot_bytes().await.unwrap().into_values());
+        let payload_bytes = 100 * PAYLOAD_BYTES as u64;
+        assert!((payload_bytes..payload_bytes * 11 / 10).contains(&measured[0]), "{measured:?}");
+        assert!((1..payload_bytes / 10).contains(&measured[1]), "{measured:?}");
         store.flush().await.unwrap();
     }
 }
