@@ -39,12 +39,14 @@ impl HoldFinder {
         }
         if let Some(time) = plan.held_until {
             let find = move |index: &StreamIndex<'_>| index.find_proven_ranges(Timestamp::MIN, time);
-            self.node
-                .store
-                .search_stream(&stream, find)
-                .await?
-                .iter()
-                .for_each(|range| held.payloads.insert(range.sequences));
+            for range in self.node.store.search_stream(&stream, find).await? {
+                // The last block can be an extent with a day of later entries.
+                let mut anchors = range.anchor_block.iter().flat_map(|block| &block.anchors);
+                let anchor =
+                    anchors.find(|anchor| anchor.proven_earliest > time && range.sequences.contains(anchor.sequence));
+                let last = anchor.map_or(range.sequences.last, |anchor| anchor.sequence);
+                held.payloads.insert(SequenceRange { last, ..range.sequences });
+            }
         }
         let losses = plan.losses.get(&stream.chain).cloned().unwrap_or_default();
         // The expiry set names sequences, so the expiry of another branch would cover the lost entries when they return.

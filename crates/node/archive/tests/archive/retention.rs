@@ -342,6 +342,19 @@ async fn hold_with_lost_entries_keeps_their_sequences_from_expiring_on_another_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn waiting_hold_keeps_an_extent_only_up_to_the_first_anchor_after_its_window() {
+    let cluster = SingleShard::default();
+    let (set, (store, archive)) = (cluster.expiry_set.clone(), open_memory_node_in(cluster).await);
+    let chain = TestChain::generate(0, 1000);
+    archive_records(&store, &archive, chain.build_records(10)).await;
+    let plan = RetentionPlan { held_until: Some(chain.get_time(500)), ..create_plan(chain.time + DAY_NS) };
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    let expiry = set.lock().get_chain(&chain.stream.chain).clone();
+    let expired = expiry.list_expired_sequences(&cbb_expiry::TypeSelection::all(), Timestamp::MIN);
+    assert!(expired.contains(900) && !expired.overlaps(cbb_format::SequenceRange::new(0, 500)), "{expired:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn hold_keeps_a_later_loss_declaration() {
     let ((store, archive, _), mut chain) = (open_memory_node().await, TestChain::generate(0, 905));
     let (first_monotonic_time, last_monotonic_time) = (0, 50_000_000);
