@@ -530,7 +530,7 @@ impl SourceTable {
         }
         let is_last = !self.has_replacement(id);
         if is_last && self.is_required(&name) {
-            return self.fail_source(id, now);
+            return self.end_required_source(id, now);
         }
         if is_last && role == SourceRole::Input {
             if self.closed_inputs.len() >= MAX_RELAY_COUNT {
@@ -541,6 +541,14 @@ impl SourceTable {
             self.is_list_changed = true;
         }
         self.set_state(id, State::Ended { time: now });
+    }
+
+    /// Ends `id` on purpose. Its name stays expected, and a source of any role can take its place.
+    fn end_required_source(&mut self, id: SourceId, now: u64) {
+        let registration = &mut self.sources.get_mut(&id).expect("the caller has found the source").registration;
+        self.revision +=
+            u64::from(std::mem::replace(&mut registration.role, SourceRole::Producer) != SourceRole::Producer);
+        self.fail_source(id, now);
     }
 
     /// Notes that the relay `id` is about to end on purpose.
@@ -576,13 +584,12 @@ impl SourceTable {
 
     /// Stops expecting the sources named `name`.
     pub fn remove_source(&mut self, name: &str, now: u64) -> Result<(), SourceError> {
-        if self.is_required(name) {
-            return Err(SourceError::Required(name.into()));
-        }
         let mut ids = self.list_ids(|source| source.is_active() && source.get_name() == name);
         let is_relay = |id: &SourceId| self.sources[id].registration.role != SourceRole::Producer;
         if ids.iter().any(is_relay) {
             ids.retain(is_relay);
+        } else if self.is_required(name) {
+            return Err(SourceError::Required(name.into()));
         }
         if ids.iter().any(|id| !matches!(self.sources[id].state, State::Absent | State::Awaited { .. })) {
             return Err(SourceError::Connected(name.into()));
@@ -592,8 +599,12 @@ impl SourceTable {
             return Err(SourceError::Unknown(name.into()));
         }
         for id in ids {
-            self.declare_loss(id, Some(now), now);
-            self.set_state(id, State::Ended { time: now });
+            if self.is_required(name) {
+                self.end_required_source(id, now);
+            } else {
+                self.declare_loss(id, Some(now), now);
+                self.set_state(id, State::Ended { time: now });
+            }
         }
         self.revision += 1;
         self.is_list_changed |= is_closed_input;
@@ -692,8 +703,8 @@ impl SourceTable {
         self.locators.take_ended_locator(field, has_event, now)
     }
 
-    pub fn has_other_zone_locator(&self, id: SourceId) -> bool {
-        self.locators.has_other_locator(LocationField::Zone, id)
+    pub fn has_other_locator(&self, field: LocationField, id: SourceId) -> bool {
+        self.locators.has_other_locator(field, id)
     }
 
     /// Sets whether the last pose has ended without a successor, and returns the previous value.

@@ -241,3 +241,25 @@ async fn only_the_first_pose_after_the_end_of_a_pose_follows_a_change_of_zone() 
         assert_eq!(list_zones(&machine), [zone, "cbb.unlocated", zone], "is_restarted={is_restarted}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn redelivered_pose_is_outdated_only_beside_another_source_of_the_same_machine() {
+    let event = Event { pose: Pose::from_metres(5.0, 5.0, 0.0).ok(), redelivered: true, ..create_event("position") };
+    let subjects = ["forklift".into()];
+    let observed_event = Event { observed: true, subjects: &subjects, source: Some("broker"), ..event };
+    for is_restarted in [false, true] {
+        for (event, is_from_locator, overflow_count) in
+            [(event, false, 1), (event, true, 0), (observed_event, false, 0)]
+        {
+            let (mut machine, mut safety, mut locator) = start_with_locator(None).await;
+            if is_restarted {
+                machine.stop_agent().await;
+                machine.start_agent();
+                machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+            }
+            send_event(if is_from_locator { &mut locator } else { &mut safety }, &event).unwrap();
+            machine.run_for(SECOND, &mut [&mut safety, &mut locator]).await;
+            assert_eq!(count_entries(&machine, "cbb.overflow"), overflow_count, "is_restarted={is_restarted}");
+        }
+    }
+}

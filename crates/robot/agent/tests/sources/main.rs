@@ -205,6 +205,31 @@ async fn producer_does_not_replace_a_relay_of_its_name() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn required_producer_follows_a_relay_that_has_closed_or_is_removed() {
+    for is_closed in [true, false] {
+        let mut machine = Machine::enroll(RobotOptions::default());
+        let directory = RobotDirectory::new(&machine.platform, Path::new(DIRECTORY));
+        let mut config = directory.read_config().unwrap();
+        config.required_sources.push("can".into());
+        directory.write_config(&config).unwrap();
+        machine.start_agent();
+        let mut relay = machine.connect_client("can", SourceRole::Relay);
+        advance_relay(&mut machine, &mut relay, None).await;
+        if is_closed {
+            relay.send_command(&Command::CloseSource {}).unwrap();
+        }
+        machine.run_for(SECOND / 10, &mut [&mut relay]).await;
+        drop(relay);
+        machine.run_for(SECOND, &mut []).await;
+        assert_eq!(machine.get_robot().remove_source("can").is_err(), is_closed);
+        assert_eq!(machine.measure_coverage(&mut []).await, Coverage::Lost("can".into()));
+        let mut producer = machine.connect_client("can", SourceRole::Producer);
+        machine.run_for(2 * SECOND, &mut [&mut producer]).await;
+        assert_eq!(machine.measure_coverage(&mut [&mut producer]).await, Coverage::Covered);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn required_source_is_expected_before_its_start_and_after_its_end() {
     let mut machine = Machine::enroll(RobotOptions::default());
     let directory = RobotDirectory::new(&machine.platform, Path::new(DIRECTORY));

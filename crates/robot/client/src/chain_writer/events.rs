@@ -98,9 +98,11 @@ impl ChainWriter {
             self.end_outlived_location(Some(event));
         }
         self.resume_path(event);
-        // The zone can be of an earlier boot, which `update` is not compared with.
-        let precedes_boot = update.precedes_boot
-            || (event.redelivered && event.get_vehicle().is_none() && self.sources.has_other_zone_locator(source_id));
+        // `update` is compared with no location of an earlier boot, and names no connection.
+        let is_redelivered = event.redelivered && event.get_vehicle().is_none();
+        let [is_zone_unordered, is_pose_unordered] = [LocationField::Zone, LocationField::Pose]
+            .map(|field| is_redelivered && self.sources.has_other_locator(field, source_id));
+        let precedes_boot = update.precedes_boot || is_zone_unordered;
         self.update_locators(event, source_id);
         let token = self.append_located_event(event, Update { precedes_boot, ..update });
         if let Some((event_type, schema)) = declared_schema {
@@ -113,7 +115,7 @@ impl ChainWriter {
         if event.retained && self.sources.has_session(source_id) {
             self.confirmations.add_event(event);
         }
-        if self.location.check_outdated_value(event, update) {
+        if self.location.check_outdated_value(event, update) || (is_pose_unordered && event.pose.is_some()) {
             self.confirmations.keys.clear();
             // No pose or retained value is trusted across an overflow entry.
             let loss = self.create_loss(Some(source_id), 0, entry_time.cast_signed(), entry_time);

@@ -23,6 +23,7 @@ pub(super) struct Location {
     newest_zone: NewestUpdate,
     /// Of the robot or any vehicle.
     newest_pose: NewestUpdate,
+    newest_own_pose: NewestUpdate,
     /// Of any type and source.
     newest_retained_event: NewestUpdate,
     recent_values: RecentValues,
@@ -36,10 +37,13 @@ impl Location {
         let has_outdated_value = event.retained
             && (self.newest_retained_event.add_update(update) == UpdateOrder::Older || update.precedes_boot);
         let precedes_recent_value = event.retained && self.recent_values.add_update(event.event_type, update);
+        let has_outdated_own_pose = event.pose.is_some()
+            && event.get_vehicle().is_none()
+            && self.newest_own_pose.add_update(update) != UpdateOrder::Newer;
         // The poses of two prompt sources overtake each other all the time.
         precedes_recent_value
-            || (update.is_late && has_outdated_value)
-            || ((update.is_late || update.is_redelivered) && has_outdated_pose)
+            || (update.is_late && (has_outdated_pose || has_outdated_value))
+            || (update.is_redelivered && has_outdated_own_pose)
     }
 
     /// Returns the robot's zone after an event that names `zone`, unless it is that one.
