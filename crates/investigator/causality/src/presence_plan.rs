@@ -44,7 +44,15 @@ impl PresencePlanner<'_> {
         }));
         let is_candidate = |index: &usize| overlaps[*index].is_some_and(|overlap| overlap != Overlap::Whole);
         let candidates = (0..overlaps.len()).filter(is_candidate);
-        if self.neighbours.can_be_bridge || run.iter().any(is_needed) || candidates.clone().next().is_none() {
+        // The poses of such a summary can be a vehicle's, and the robot's own next pose then follows later.
+        let can_hide_next_pose = self.neighbours.next.is_some_and(|next| !next.subjects.is_empty())
+            && self.neighbours.previous.iter().chain(run).any(|summary| summary.bounds.is_some())
+            && self.regions.iter().any(Region::has_shape);
+        if self.neighbours.can_be_bridge
+            || can_hide_next_pose
+            || run.iter().any(is_needed)
+            || candidates.clone().next().is_none()
+        {
             return Ok(None);
         }
         let is_settled = self.narrowed.is_regular && self.closing.is_settled;

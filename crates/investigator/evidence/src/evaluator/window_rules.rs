@@ -14,6 +14,8 @@ use crate::retained::list_retained_context;
 const MIN_STEP_ENTRIES: u64 = 256;
 /// A chain that has not settled a window within this many later entries stays incomplete.
 const MAX_CLOSING_ENTRIES: usize = 65_536;
+/// The search for a robot's own next pose ends after this many poses of vehicles, beyond the nearest entries.
+const MAX_PASSED_VEHICLE_POSES: usize = 32;
 
 /// The loaded entries of one stream around a window.
 #[derive(Clone, Copy)]
@@ -209,6 +211,9 @@ impl<'a> StreamView<'a> {
         if !ends_in_tombstone {
             let next_pose = self.find_next(Feature::Pose(stay), sequences.last, has_pose);
             self.request_clocks_of_other_boot(next_pose, brackets.boots[1]);
+            if let Some(entry) = next_pose.filter(|entry| get_vehicle(*entry).is_some()) {
+                self.request_own_next_pose(brackets, entry.header().sequence, stay);
+            }
         }
 
         let branches = self.branches.clone();
@@ -256,6 +261,39 @@ impl<'a> StreamView<'a> {
             self.request_entries(lookahead.first, next.filter(|_| !has_next).unwrap_or(lookahead.last) + 1);
         } else if !self.list_unread(lookahead.first, lookahead.last + 1).is_empty() {
             self.add_request(Request::EntriesUntil(lookahead, stay.to));
+        }
+    }
+
+    /// Requests the robot's own first pose after the vehicle's pose at `first`, if it has an earlier one. The line between
+    /// the two can meet the area. A robot whose pose is not found within the limits is not final.
+    fn request_own_next_pose(&mut self, brackets: Brackets, first: u64, stay: Window) {
+        let (robot, branches) = (self.robot, self.branches.clone());
+        let iter_poses = |first, last| {
+            let entries = branches.iter().flat_map(move |branch| {
+                branch
+                    .find_indexes(SequenceRange::new(first, last))
+                    .map(|index| robot.get_entry(branch.locations[index]))
+            });
+            entries.filter(|entry| entry.header().pose.is_some())
+        };
+        if iter_poses(0, brackets.sequences.last).all(|entry| get_vehicle(entry).is_some()) {
+            return;
+        }
+        let is_own_pose = |branch: &Branch, index: usize| {
+            let entry = robot.get_entry(branch.locations[index]);
+            entry.header().pose.is_some() && get_vehicle(entry).is_none()
+        };
+        // Each further record with a vehicle's pose costs a round, so the nearest entries are read at once.
+        let end = first + MAX_HISTORY_ENTRIES;
+        if stay.to == i64::MAX && iter_poses(first, end).all(|entry| get_vehicle(entry).is_some()) {
+            self.request_entries(first, end);
+        }
+        let mut later_poses = iter_poses(if stay.to == i64::MAX { end } else { first }, u64::MAX);
+        if later_poses.nth(MAX_PASSED_VEHICLE_POSES).is_none()
+            || iter_poses(first, u64::MAX).any(|entry| get_vehicle(entry).is_none())
+        {
+            let own_pose = self.find_next(Feature::Pose(stay), first, is_own_pose);
+            self.request_clocks_of_other_boot(own_pose, brackets.boots[1]);
         }
     }
 
