@@ -8,7 +8,7 @@ use cbb_format::{BoundingBox, NameHash, Pose, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Line, Overlap, can_box_meet};
-use crate::{Circle, Polygon, ZoneMap, normalize_zone_name};
+use crate::{Circle, Polygon, Presence, ZoneMap, normalize_zone_name};
 
 /// The spatial condition of a selection. A robot must meet each part that is set.
 #[derive(Clone, Copy, Debug)]
@@ -98,8 +98,7 @@ impl Region<'_> {
     /// A verdict on a robot leaves those to its poses, but an event without a pose has only its zone.
     ///
     /// `known_names` are names that events are known to have. With those, an index can skip more blocks.
-    /// With `has_fixed_machines`, every zone is measured, which takes long on a complex map.
-    pub fn to_search_region(&self, known_names: &BTreeSet<String>, has_fixed_machines: bool) -> EventRegion {
+    pub fn to_search_region(&self, known_names: &BTreeSet<String>) -> EventRegion {
         let is_covered = |zone: &str| {
             self.maps.iter().filter(|(_, selected)| selected.len() > 1).any(|(map, selected)| {
                 let polygons = map.get_polygons(zone);
@@ -107,11 +106,13 @@ impl Region<'_> {
             })
         };
         let mut region = self.create_event_region(|zone| self.contains_zone(zone) || is_covered(zone), known_names);
-        if has_fixed_machines {
-            // Every zone that is neither selected nor drawn has the overlap of this invalid name.
-            region.excludes_other_zones = self.excludes_zone("\0");
-            let names = self.area.iter_names().map(|name| self.area.normalize_name(name).into_owned());
-            region.excluded_zones = names.map(|name| (name.clone(), self.excludes_zone(&name))).collect();
+        // Every zone that is neither selected nor drawn has the overlap of this invalid name.
+        region.excludes_other_zones = self.excludes_zone("\0");
+        let names = self.area.iter_names().map(|name| self.area.normalize_name(name).into_owned());
+        region.excluded_zones = names.map(|name| (name.clone(), self.excludes_zone(&name))).collect();
+        for name in self.area.iter_names().chain(known_names.iter().map(String::as_str)).chain([""]) {
+            let is_excluded = region.excludes_zone(name);
+            *region.excluded_hashes.entry(NameHash::new(name)).or_insert(true) &= is_excluded;
         }
         region
     }
@@ -125,8 +126,15 @@ impl Region<'_> {
             *known_hashes.entry(NameHash::new(name)).or_default() |= zones.contains(&*self.area.normalize_name(name));
         }
         let (is_normalized, polygons) = (self.area.is_normalized, self.iter_polygons().cloned().collect());
-        let (circle, excluded_zones, excludes_other_zones) = (self.circle, BTreeMap::new(), false);
-        EventRegion { zones, is_normalized, known_hashes, excluded_zones, excludes_other_zones, circle, polygons }
+        EventRegion {
+            zones,
+            is_normalized,
+            known_hashes,
+            is_drawn: self.is_drawn,
+            circle: self.circle,
+            polygons,
+            ..EventRegion::default()
+        }
     }
 
     /// Returns whether any point of `bounds` is in the region.
@@ -241,17 +249,33 @@ impl Region<'_> {
     }
 }
 
+/// The poses of one robot or vehicle around an event without a pose.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NeighbourPoses {
+    /// The last pose before the event, if it was reported in the event's zone.
+    pub previous: Option<Pose>,
+    /// The first pose after the event, if it was reported in the event's zone.
+    pub next: Option<Pose>,
+    /// Whether any pose precedes the event.
+    pub has_earlier_pose: bool,
+    /// Whether the evidence can lack the next pose. `next` is then `None`.
+    pub is_next_unknown: bool,
+}
+
 /// A [`Region`] as a condition on single events.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventRegion {
     /// The zones that are wholly inside, by their normalized names if `is_normalized`.
     zones: BTreeSet<String>,
     is_normalized: bool,
     /// For the hash of each known spelling: whether a zone with that hash is inside.
     known_hashes: BTreeMap<NameHash, bool>,
-    /// For a search with fixed machines: [`Region::excludes_zone`] of each selected or drawn zone, and of any other.
+    /// For a search: [`Region::excludes_zone`] of each selected or drawn zone, and of any other.
     excluded_zones: BTreeMap<String, bool>,
     excludes_other_zones: bool,
+    /// The same for the hash of each known spelling.
+    excluded_hashes: BTreeMap<NameHash, bool>,
+    is_drawn: bool,
     circle: Option<Circle>,
     polygons: Vec<Polygon>,
 }
@@ -262,19 +286,37 @@ impl EventRegion {
         self.contains_zone(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
     }
 
-    /// Returns whether an event in `zone` without a pose of its own is inside, by the rules of [`crate::Tracker`].
-    /// `previous` and `next` are the neighbouring poses, if those were reported in `zone`.
-    /// `is_registered_inside` says that [`Region::locate_fixed`] puts the event's machine inside.
-    pub fn contains_event_between(
+    /// Locates an event with `zone` and `pose` as [`crate::Tracker`] locates a robot, except that a zone which is partly
+    /// inside leaves it unknown. `registered` is the result of [`Region::locate_fixed`] for the event's machine.
+    pub fn locate_event(
         &self,
         zone: &str,
-        [previous, next]: [Option<Pose>; 2],
-        is_registered_inside: bool,
-    ) -> bool {
+        pose: Option<Pose>,
+        neighbours: NeighbourPoses,
+        registered: Presence,
+    ) -> Presence {
+        let NeighbourPoses { previous, next, has_earlier_pose, is_next_unknown } = neighbours;
         let line = previous.or(next).zip(next.or(previous)).map(|ends| <[_; 2]>::from(ends).map(Pose::get_position_mm));
-        self.contains_zone(zone)
-            || line.is_some_and(|line| self.meets_line(line))
-            || (is_registered_inside && previous.is_none() && !self.excludes_zone(zone))
+        let is_between_poses = (previous.is_some() && !is_next_unknown) || (has_earlier_pose && next.is_some());
+        let can_poses_exclude = self.is_drawn || !zone.is_empty();
+        if self.contains_event(zone, pose) || line.is_some_and(|line| self.meets_line(line)) {
+            Presence::Inside
+        } else if ((pose.is_some() || is_between_poses) && can_poses_exclude) || self.excludes_zone(zone) {
+            Overlap::Disjoint.into()
+        } else if previous.is_some() && is_next_unknown {
+            Presence::Unknown
+        } else {
+            registered
+        }
+    }
+
+    /// Returns whether [`Self::locate_event`] can depend on the registry for an entry of `summary`.
+    /// `pose_zone` is the zone of a pose that precedes all of `summary`.
+    pub fn can_lack_location(&self, summary: &Summary, pose_zone: Option<NameHash>) -> bool {
+        summary.zones.iter().any(|hash| {
+            let is_located = Some(*hash) == pose_zone && (self.is_drawn || *hash != NameHash::new(""));
+            !is_located && !self.excluded_hashes.get(hash).copied().unwrap_or(self.excludes_other_zones)
+        })
     }
 
     fn excludes_zone(&self, zone: &str) -> bool {

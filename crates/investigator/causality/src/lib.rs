@@ -27,7 +27,7 @@ mod watermark;
 mod zone_map;
 mod zone_name;
 
-pub use area::{Area, EventRegion, OverlapCache, Region};
+pub use area::{Area, EventRegion, NeighbourPoses, OverlapCache, Region};
 pub use clock::{Anchor, AnomalyCause, ChainStart, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
 pub use closing::{Closing, ClosingSearch, bound_watermark, has_watermark_promise};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};

@@ -198,7 +198,9 @@ impl RobotRecord {
             let extended = Window { to: period.to.saturating_add(1), ..period };
             let location = self.get_fixed_location(period).or_else(|| self.get_fixed_location(extended))?;
             let placement = self.placements.iter().rfind(|placement| placement.from <= period.from)?;
-            (placement.site == site).then_some((period, location))
+            // The events from before an enrolment belong to the first site.
+            let from = if period.from == self.placements[0].from { i64::MIN } else { period.from };
+            (placement.site == site).then_some((Window { from, ..period }, location))
         };
         starts.windows(2).filter_map(find_period).collect()
     }

@@ -36,6 +36,7 @@ pub enum WarningKind {
     /// Too few replicas answered to rule out a saved fork.
     ForkAbsenceUnconfirmed,
     /// A version 1 bundle leaves out a robot that can have been in the area.
+    /// Or a search of an area omits an event whose location is unknown.
     UnlocatedRobotsOmitted,
     /// The bundle is the proof of a path, and has no window.
     PathWithoutCoverage,

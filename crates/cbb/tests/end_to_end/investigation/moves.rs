@@ -349,3 +349,37 @@ async fn scoped_bundle_omits_a_segment_that_spans_a_departure_and_names_its_span
     let scoped_answer = run_query(&cluster, &format!("{selection} --config plant.toml")).await;
     assert_eq!(list_types(&scoped_answer["events"]), ["park", "leave"]);
 }
+
+#[tokio::test]
+async fn scoped_user_cannot_probe_the_names_that_a_robot_recorded_at_another_site() {
+    let cluster = start_two_sites("yard").await;
+    record_event(&cluster, "cart", json!({"type": "earlier", "zone": "earlier-zone"})).await;
+    record_event(&cluster, "cart", json!({"type": "drive", "zone": "gate"})).await;
+    move_cart(&cluster, "plant").await;
+    record_event(&cluster, "cart", json!({"type": "own"})).await;
+    let window = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    move_cart(&cluster, "yard").await;
+    record_event(&cluster, "cart", json!({"type": "later", "zone": "later-zone"})).await;
+
+    let types = format!("{window} --type earlier --type later --type own");
+    assert_eq!(run_query(&cluster, &types).await["unknown_types"], json!([]));
+    let answer = run_query(&cluster, &format!("{types} --config plant.toml")).await;
+    assert_eq!(answer["unknown_types"], json!(["earlier", "later"]));
+    for zone in ["earlier-zone", "later-zone"] {
+        cluster.run(&format!("query {window} --zone {zone} --config plant.toml")).await.assert_error(2, "unknown zone");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the zone is known")]
+async fn known_issue_scoped_user_cannot_probe_a_zone_of_a_robot_that_was_moved_while_offline() {
+    let cluster = start_two_sites("yard").await;
+    record_with(&cluster, "cart", "", &[]).await;
+    // The registry changes while the robot still drives through its old site.
+    move_cart(&cluster, "plant").await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "drive", "zone": "vault"})]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "drive", "zone": "gate"})]).await;
+    let window = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let output = cluster.run(&format!("query {window} --zone vault --config plant.toml")).await;
+    assert_eq!(output.status, 2, "the zone is known");
+}

@@ -1,12 +1,14 @@
 //! Searches and counts agree with each other, and with the query's coverage.
 
+use std::time::Duration;
+
 use cbb_format::system::SystemEvent;
 use serde_json::json;
 
 use super::*;
 use crate::harness::{list_field, wait_until};
-use crate::ingest::raw_robot::RawRobot;
-use crate::robot_session::{RunningAgent, list_events, run_query};
+use crate::ingest::raw_robot::{RawRobot, upload_ranges};
+use crate::robot_session::{RunningAgent, list_events, run_query, select_since};
 
 async fn run_search(cluster: &TestCluster, options: &str) -> Value {
     cluster.run(&format!("search {options} --format json")).await.parse_json()
@@ -344,6 +346,12 @@ async fn search_of_an_area_finds_an_event_without_its_own_pose() {
     }
 }
 
+/// Returns a time that is certainly after every earlier change of the registry.
+async fn wait_for_later_time() -> Timestamp {
+    let time = Timestamp::now() + jiff::SignedDuration::from_secs(1);
+    wait_until("the time has passed", async || (Timestamp::now() > time).then_some(time)).await
+}
+
 /// Asserts that each kind of search of `selection` finds the collisions from the `expected` sources, as its query does.
 async fn assert_collisions(cluster: &TestCluster, selection: &str, expected: &[&str]) {
     let selection = format!("{selection} --type collision");
@@ -360,20 +368,17 @@ async fn assert_collisions(cluster: &TestCluster, selection: &str, expected: &[&
 
 #[tokio::test]
 async fn search_of_an_area_finds_an_event_of_a_fixed_machine() {
-    let (cluster, start) = (start_with_robots("", &["door"]).await, Timestamp::now());
+    let cluster = start_with_robots("", &["door"]).await;
     location::update_map(&cluster, &[("dock", 0, 10), ("yard", 20, 30)]).await;
     let collide = |name: &str| json!({"type": "collision", "source": name});
     cluster.run("robot locate door --zone dock --at 5,0").await.assert_success();
+    let start = wait_for_later_time().await;
     let vehicle = json!({"type": "collision", "source": "vehicle", "observed": true, "subjects": ["cart"]});
     let own_pose = json!({"type": "collision", "source": "pose", "pose": {"x": 90.0, "y": 0.0, "heading": 0.0}});
     record_with(&cluster, "door", "", &[collide("registered"), vehicle]).await;
     wait_for_event_age(&cluster, "--type collision", 1).await;
     cluster.run("robot locate door --zone yard --at 25,0").await.assert_success();
-    let moved_at = Timestamp::now();
-    wait_until("the move is in the past", async || {
-        (moved_at.duration_until(Timestamp::now()).as_secs() > 0).then_some(())
-    })
-    .await;
+    wait_for_later_time().await;
     record_with(&cluster, "door", "", &[collide("moved"), own_pose, collide("after-pose")]).await;
     let window = close_window(&cluster, start, &["door"]).await;
     for (area, expected) in [("--zone dock", "registered"), ("--near 5,0,1", "registered"), ("--zone yard", "moved")] {
@@ -428,4 +433,112 @@ async fn search_of_an_area_finds_an_event_on_a_line_that_crosses_it() {
     cluster.run("archive run --all").await.assert_success();
     assert_collisions(&cluster, &selection, &["crossing"]).await;
     assert_eq!(count_matches(&cluster, &selection).await, [1, 1]);
+}
+
+/// Returns the robots that the search of `options` names as unlocated, and the sources of its matches.
+async fn list_unlocated_robots(cluster: &TestCluster, options: &str) -> (String, Vec<String>) {
+    let found = run_search(cluster, options).await;
+    let mut warnings = found["warnings"].as_array().unwrap().iter();
+    let warning = warnings.find(|warning| warning["kind"] == "unlocated_robots_omitted");
+    assert_eq!(found["incomplete"], warning.is_some(), "{options}: {found}");
+    let names = warning.map_or("", |warning| warning["message"].as_str().unwrap().split_once(": ").unwrap().1);
+    (
+        names.trim_end_matches('.').into(),
+        list_field(&found["events"], "source").into_iter().map(str::to_owned).collect(),
+    )
+}
+
+#[tokio::test]
+async fn search_of_an_area_names_each_robot_with_an_unlocated_match() {
+    let robots = ["aisle", "cleared", "door", "late", "parked", "partial", "silent"];
+    let cluster = start_with_robots("[archive]\ndirectory = '../..'\n", &robots).await;
+    location::update_map(&cluster, &[("dock", 0, 10), ("ramp", 8, 14), ("aisle", 20, 30)]).await;
+    cluster.run("robot locate door --at 90,0").await.assert_success();
+    let (collision, park) =
+        (json!({"type": "collision"}), json!({"type": "park", "pose": {"x": 90, "y": 0, "heading": 0}}));
+    let enter = |zone: &str| json!({"type": "enter", "zone": zone});
+    let runs = [
+        vec![enter("aisle"), collision.clone()],
+        vec![enter("aisle"), enter(""), collision.clone()],
+        vec![collision.clone()],
+        vec![collision.clone(), park.clone(), park.clone(), collision.clone()],
+        vec![park, collision.clone(), collision.clone()],
+        vec![enter("ramp"), collision],
+        vec![json!({"type": "tick"})],
+    ];
+    let record_runs = async |(robot, events): (&str, Vec<Value>)| {
+        for event in events {
+            record_with(&cluster, robot, "", &[event]).await;
+        }
+    };
+    let start = wait_for_later_time().await;
+    futures::future::join_all(robots.into_iter().zip(runs).map(record_runs)).await;
+    let selection = format!("{} --zone dock --type collision", close_window(&cluster, start, &robots).await);
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    cluster.run("archive run --all").await.assert_success();
+    for options in ["", "--newest-first", "--count", OFFLINE] {
+        let (names, sources) = list_unlocated_robots(&cluster, &format!("{selection} {options}")).await;
+        assert_eq!((&*names, sources.len()), ("cleared, late, partial", 0), "{options}");
+    }
+    assert_eq!(list_unlocated_robots(&cluster, &format!("{selection} --text absent")).await.0, "");
+}
+
+/// Records many entries over some seconds, so that a window before them is read without those after them.
+async fn record_filler(cluster: &TestCluster) {
+    for _ in 0..3 {
+        record_with(cluster, "cart", "", &vec![json!({"type": "tick"}); 3000]).await;
+        wait_for_event_age(cluster, "--type tick", 1).await;
+    }
+}
+
+#[tokio::test]
+async fn next_pose_counts_behind_an_observed_pose_and_is_unknown_in_a_bundle_without_an_area() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    location::update_map(&cluster, &[("dock", 40, 50)]).await;
+    let locate = |x: i32| json!({"type": "locate", "pose": {"x": x, "y": 5, "heading": 0}});
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(locate(38)).await;
+    wait_for_event_age(&cluster, "--type locate", 4).await;
+    let start = Timestamp::now();
+    agent.save_event(json!({"type": "collision", "source": "crossing"})).await;
+    let window = format!("--site plant --from {start} --to {}", Timestamp::now());
+    wait_for_event_age(&cluster, "--type collision", 5).await;
+    agent.finish().await;
+    record_filler(&cluster).await;
+    let observation = json!({"type": "heard", "observed": true, "subjects": ["lift"], "pose": locate(20)["pose"]});
+    record_with(&cluster, "cart", "", &[observation]).await;
+    record_filler(&cluster).await;
+    record_with(&cluster, "cart", "", &[locate(52)]).await;
+
+    for area in ["--zone dock", "--near 45,5,3"] {
+        assert_collisions(&cluster, &format!("{window} {area}"), &["crossing"]).await;
+    }
+    cluster.run(&format!("export {window} --output incident.cbb")).await.assert_success();
+    let found = list_unlocated_robots(&cluster, &format!("{OFFLINE} --near 45,5,3 --type collision")).await;
+    assert_eq!(found, ("cart".into(), vec![]));
+}
+
+#[tokio::test]
+async fn search_of_an_area_names_a_robot_without_watermarks_as_its_query_does() {
+    const EVENT_TIME: Duration = Duration::from_secs(2);
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "door").await;
+    cluster.run("robot locate door --at 100,100").await.assert_success();
+    let mut connection = robot.connect(0).await;
+    let anchor = wait_until("the node has a confirmed time", async || connection.fetch_anchor(0).await).await;
+    let (anchor, anchored_at) = (SystemEvent::Anchor(anchor), Timestamp::now());
+    robot.record(anchor.get_type(), &anchor.encode(), |header| (header.boot, header.monotonic_time) = (2, 0));
+    robot.record("open", b"", |header| header.monotonic_time = EVENT_TIME.as_nanos() as u64);
+    wait_until("the event's time has passed", async || (Timestamp::now() > anchored_at + EVENT_TIME).then_some(()))
+        .await;
+    upload_ranges(&robot, &[(2, 2), (3, 4)]).await;
+
+    // The last entry follows the window by less than the delay that a later event can have.
+    let answer = run_query(&cluster, &select_since(anchored_at)).await;
+    let earliest: Timestamp = list_field(&answer["events"], "earliest")[0].parse().unwrap();
+    let time = earliest - Duration::from_millis(100);
+    let selection = format!("--site plant --from {time} --to {time} --near 0,0,1");
+    assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["door not_sealed"]);
+    let search = cluster.run(&format!("search {selection} --format json")).await.parse_json();
+    assert_eq!(list_field(&search["possibly_incomplete"], "robot"), ["door"]);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site, SiteInterval};
-use cbb_evidence::{Answer, Selection};
+use cbb_evidence::{Answer, DecodedRobot, Interval, RobotRecord, Selection, Window};
 use cbb_format::{NameHash, TimeInterval};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -13,7 +13,7 @@ use crate::QueryError;
 use crate::evaluation::context::load_context;
 use crate::evaluation::loader::Loader;
 use crate::evaluation::session::QuerySession;
-use crate::lookup::messages::{FindNames, NameField, ReadRequest};
+use crate::lookup::messages::{FindNames, NameField, ReadRequest, ScopedStays};
 use crate::lookup::scope::LookupScope;
 use crate::reading::plan::RobotPlan;
 
@@ -69,11 +69,19 @@ impl QuerySession {
         }
         let robots = self.state.robots.iter_site(site.id).map(|robot| (robot.clone(), ()));
         let reads = self.shards.group_by_shard(robots).into_iter().map(|(shard, robots)| {
-            let robots = robots.iter().map(|(robot, ())| robot.id).collect();
-            self.shards.read_quorum(
-                shard,
-                FindNames { robots, field, names: names.iter().map(|name| NameHash::new(name)).collect() },
-            )
+            let moved_robots = robots.iter().filter(|(robot, ())| robot.site_history.len() > 1);
+            let stays = moved_robots.filter_map(|(robot, ())| {
+                let record = RobotRecord::from_placements(&self.state, robot);
+                let stays = ScopedStays {
+                    windows: self.sites.list_windows(&record, Window { from: i64::MIN, to: i64::MAX }),
+                    enrolled_at: robot.enrolled_at,
+                    clock_error_bound_ns: site.clock_error_bound_ns,
+                };
+                (!self.sites.covers(&record, Interval::UNBOUNDED)).then_some((robot.id, stays))
+            });
+            let (stays, robots) = (stays.collect(), robots.iter().map(|(robot, ())| robot.id).collect());
+            let names = names.iter().map(|name| NameHash::new(name)).collect();
+            self.shards.read_quorum(shard, FindNames { robots, stays, field, names })
         });
         let (mut reads, mut is_unknown) = (FuturesUnordered::from_iter(reads), vec![true; names.len()]);
         while is_unknown.contains(&true)
@@ -86,6 +94,19 @@ impl QuerySession {
         Ok(names.iter().zip(is_unknown).filter(|(_, is_unknown)| *is_unknown).map(|(name, _)| name.clone()).collect())
     }
 
+    /// Returns the types of `selection` that no loaded robot has. A robot that has been outside the caller's sites does
+    /// not count, because the records that date its entries can be from there.
+    pub(crate) async fn list_absent_types(&self, loader: &mut Loader<'_>, selection: Selection) -> Vec<String> {
+        let sites = self.sites.clone();
+        let list_types = move |_: &_, robots: &[DecodedRobot]| {
+            let has_type = |robot: &DecodedRobot, name: &str| {
+                robot.has_event_type(name) && sites.covers(robot.get_record(), Interval::UNBOUNDED)
+            };
+            selection.types.into_iter().filter(|name| !robots.iter().any(|robot| has_type(robot, name))).collect()
+        };
+        loader.inspect_robots(list_types).await
+    }
+
     /// Notes in the header of `loader` which types of `selection` no robot of its site has ever recorded.
     pub(crate) async fn record_unknown_types(
         &self,
@@ -93,7 +114,7 @@ impl QuerySession {
         selection: Selection,
     ) -> Result<(), QueryError> {
         if let Some(site) = self.state.sites.get_by_name(&selection.site).filter(|_| !selection.types.is_empty()) {
-            let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
+            let absent_types = self.list_absent_types(loader, selection).await;
             let unknown_types = self.list_unknown_names(site, NameField::Type, absent_types).await?;
             Arc::make_mut(&mut loader.header).unknown_types = unknown_types;
         }

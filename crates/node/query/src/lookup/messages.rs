@@ -1,5 +1,7 @@
 //! The requests that a coordinating node sends to replicas.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use cbb_causality::Window;
 use cbb_evidence::{Request, Searches, SkippedEntries};
@@ -143,10 +145,20 @@ pub(crate) enum NameField {
     Type,
 }
 
-/// Asks which of `names` any of `robots` has ever recorded in `field`.
+/// The periods that a robot spent in the caller's sites, and what dates its records.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScopedStays {
+    pub(crate) windows: Vec<Window>,
+    pub(crate) enrolled_at: i64,
+    pub(crate) clock_error_bound_ns: i64,
+}
+
+/// Asks which of `names` any of `robots` has recorded in `field`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindNames {
     pub(crate) robots: Vec<RobotId>,
+    /// For each robot that has been outside the caller's sites. Only its stays inside count.
+    pub(crate) stays: BTreeMap<RobotId, ScopedStays>,
     pub(crate) field: NameField,
     pub(crate) names: Vec<NameHash>,
 }

@@ -6,6 +6,7 @@ pub(crate) mod later_chains;
 pub(crate) mod lookup_interrupt;
 pub(crate) mod lost_ranges;
 pub(crate) mod messages;
+pub(crate) mod name_search;
 pub(crate) mod observer_coverage;
 mod pose_neighbours;
 pub(crate) mod presence_proof;

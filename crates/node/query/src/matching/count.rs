@@ -207,7 +207,16 @@ mod tests {
         let parse = |text: &str| format!("{text}Z").parse::<Timestamp>().unwrap().as_nanosecond() as i64;
         let (window, time_zone) = (Window { from: parse(intervals[0].0), to: parse(intervals[0].1) }, time_zone.into());
         let (name, robots, filter) = Default::default();
-        let site = SiteFilter { index: 0, name, time_zone, clock_error_bound_ns: 0, window, robots, filter };
+        let site = SiteFilter {
+            index: 0,
+            name,
+            time_zone,
+            clock_error_bound_ns: 0,
+            window,
+            robots,
+            area: Default::default(),
+            filter,
+        };
         let (counter, mut match_counts, mut table) =
             (Counter::new(fields, &site), MatchCounts::default(), CountTable::default());
         for (earliest, latest) in &intervals[1..] {

@@ -1,6 +1,6 @@
 //! Conditions on single events, for searches.
 
-use cbb_causality::{EventRegion, Interval, Window};
+use cbb_causality::{Circle, EventRegion, Interval, Presence, Window};
 use cbb_convert::{FieldPath, FieldValues, PayloadFormat, is_json_container, normalize_field};
 use cbb_evidence::{Answer, Event};
 use cbb_format::system::is_system_type;
@@ -24,7 +24,7 @@ pub struct EventFilter {
     pub types: Vec<String>,
     /// The event is in each of these.
     pub regions: Vec<EventRegion>,
-    /// The machines that are registered in `regions`.
+    /// The machines that have a registered location.
     pub fixed_machines: FixedMachines,
     /// The event is flagged as urgent.
     pub is_urgent: bool,
@@ -50,6 +50,9 @@ pub(crate) struct SiteFilter {
     /// Empty for all robots. A replica gets only the tasks of these.
     #[serde(skip)]
     pub(crate) robots: Vec<String>,
+    /// The selected zones and circle, for the coordinator's evaluation of coverage.
+    #[serde(skip)]
+    pub(crate) area: (Vec<String>, Option<Circle>),
     pub(crate) filter: EventFilter,
 }
 
@@ -75,15 +78,30 @@ pub(crate) fn collect_poses(answer: &Answer, sites: &[SiteFilter]) -> PoseTracks
 
 /// Returns the index of the first of `sites` in whose window `event` can have happened, and whose conditions on headers it meets.
 pub(crate) fn find_site(sites: &[SiteFilter], event: &Event<'_>, poses: &PoseTracks) -> Option<usize> {
-    sites.iter().position(|SiteFilter { name, window, filter, .. }| {
+    locate_in_sites(sites, event, poses).and_then(|(index, presence)| (presence == Presence::Inside).then_some(index))
+}
+
+/// Like [`find_site`], also for an event whose presence in the area is unknown. Returns the index with that presence.
+pub(crate) fn locate_in_sites(
+    sites: &[SiteFilter],
+    event: &Event<'_>,
+    poses: &PoseTracks,
+) -> Option<(usize, Presence)> {
+    let mut unlocated = None;
+    for (index, SiteFilter { name, window, filter, .. }) in sites.iter().enumerate() {
         if !filter.matches_kind(event.event_type(), event.is_urgent()) {
-            return false;
+            continue;
         }
         let interval = event.stated_interval().intersect(Interval::new(window.from, window.to));
-        !interval.is_empty()
-            && filter.matches_area(TrackPoint::from_event(event), interval, poses)
-            && event.robot_record().iter_sites(interval).any(|site| site == name)
-    })
+        if interval.is_empty() || !event.robot_record().iter_sites(interval).any(|site| site == name) {
+            continue;
+        }
+        match filter.locate_entry(event.event_type(), TrackPoint::from_event(event), interval, poses) {
+            Some(Presence::Inside) => return Some((index, Presence::Inside)),
+            presence => unlocated = unlocated.or(presence.map(|presence| (index, presence))),
+        }
+    }
+    unlocated
 }
 
 /// Parses the arguments of `--select`.
@@ -144,15 +162,33 @@ impl EventFilter {
         has_type && (is_urgent || !self.is_urgent)
     }
 
-    /// Whether the entry at `point`, whose event happened within `time`, is in each region.
-    pub(crate) fn matches_area(&self, point: TrackPoint<'_>, time: Interval, poses: &PoseTracks) -> bool {
-        self.regions.iter().enumerate().all(|(index, region)| {
-            if point.pose.is_some() {
-                return region.contains_event(point.zone, point.pose);
-            }
-            let is_registered = point.vehicle.is_empty() && self.fixed_machines.is_inside(point.chain, index, time);
-            region.contains_event_between(point.zone, poses.find_neighbours(point), is_registered)
+    /// Locates the entry at `point`, whose event happened within `time`. Returns `None` if it is outside a region, and for
+    /// an unlocated system entry: every recorder starts with some of those.
+    pub(crate) fn locate_entry(
+        &self,
+        event_type: &str,
+        point: TrackPoint<'_>,
+        time: Interval,
+        poses: &PoseTracks,
+    ) -> Option<Presence> {
+        let presences = self.regions.iter().enumerate().map(|(index, region)| {
+            let registered = match point.vehicle {
+                "" => self.fixed_machines.get_presence(point.chain, index, time),
+                _ => Presence::Unknown,
+            };
+            region.locate_event(point.zone, point.pose, poses.find_neighbours(point), registered)
+        });
+        Some(presences.min().unwrap_or(Presence::Inside)).filter(|presence| match presence {
+            Presence::Outside(_) => false,
+            Presence::Unknown => !is_system_type(event_type),
+            Presence::Inside => true,
         })
+    }
+
+    /// Whether an unlocated event of `event_type` with `payload` would match in the area. An absent payload can.
+    pub(crate) fn can_match_payload(&self, event_type: &str, payload: Option<&[u8]>, format: &PayloadFormat) -> bool {
+        let matches = |payload| self.match_payload(event_type, payload, format, &mut FieldStatistics::default());
+        !self.has_payload_conditions() || payload.is_none_or(|payload| matches(payload).is_some())
     }
 
     /// Whether a summary can show that its entries have no match.

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_causality::{Area, ZoneMap};
+use cbb_causality::{Area, Presence, ZoneMap};
 use cbb_convert::PayloadFormat;
 use cbb_evidence::{Answer, Event, Reason, RobotRecord, SchemaIndex, Selection, describe_unknown_types};
+use cbb_format::{SequenceRange, SequenceSet};
 use cbb_warning::{Warning, WarningKind, format_count, format_names, is_complete};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -15,8 +16,9 @@ use tokio::sync::watch;
 
 use crate::matching::count::{CountField, CountTable, Counter, Counts, MatchCounts};
 use crate::matching::field_statistics::{FieldCounts, FieldStatistics};
-use crate::matching::filter::{EventFilter, SiteFilter, collect_poses, find_site, parse_selected_paths};
+use crate::matching::filter::{EventFilter, SiteFilter, collect_poses, locate_in_sites, parse_selected_paths};
 use crate::matching::fixed_machines::FixedMachines;
+use crate::matching::pose_tracks::BundleEntries;
 use crate::{EventList, QueryError};
 
 /// The most events that one search returns.
@@ -75,6 +77,9 @@ pub(crate) struct SearchFields {
     pub(crate) possibly_incomplete: Vec<UnsearchedRobot>,
     /// The robots that were out of service in some part of the range, and lack nothing else.
     pub(crate) suspended: Vec<String>,
+    /// The robots with an event that would match if it is in the area, which nothing shows.
+    #[serde(skip)]
+    pub(crate) unlocated_robots: BTreeSet<String>,
     #[serde(flatten)]
     pub(crate) counts: Option<Counts>,
     #[serde(flatten)]
@@ -129,6 +134,10 @@ impl SearchFields {
             let names = Vec::from_iter(robots.iter().map(|row| format!("{} ({})", row.robot, row.reason)));
             self.warnings.extend(Warning::from_names(kind, &label, &names));
         }
+        let label =
+            "These robots have events of an unknown location that can be further matches, and that a query lists";
+        let names = Vec::from_iter(&self.unlocated_robots);
+        self.warnings.extend(Warning::from_names(WarningKind::UnlocatedRobotsOmitted, label, &names));
         self.warnings.extend(cbb_evidence::describe_suspended_robots(&self.suspended));
         self.warnings.extend(describe_unknown_types(&self.unknown_types));
         if let Some(count @ 1..) = self.counts.as_ref().map(|counts| counts.uncertain_count) {
@@ -216,8 +225,7 @@ impl Search {
         let area = Area { zones: &selection.zones, circle: selection.near, maps, is_normalized: true };
         let regions = area.list_regions();
         let fixed_machines = FixedMachines::new(&selection.site, &regions, records);
-        let regions =
-            regions.iter().map(|region| region.to_search_region(known_zones, !fixed_machines.is_empty())).collect();
+        let regions = regions.iter().map(|region| region.to_search_region(known_zones)).collect();
         SiteFilter {
             index,
             name: selection.site.clone(),
@@ -225,6 +233,7 @@ impl Search {
             clock_error_bound_ns,
             window: selection.window(),
             robots: selection.robots.clone(),
+            area: (selection.zones.clone(), selection.near),
             filter: EventFilter { regions, fixed_machines, ..self.filter.clone() },
         }
     }
@@ -366,16 +375,31 @@ pub(crate) fn filter_events<'a>(
 ) -> Result<Vec<FoundEvent<'a>>, QueryError> {
     let (mut matches, mut payloads, mut formats) = (Vec::new(), answer.payload_reader(), BTreeMap::new());
     let schemas = if sites[0].filter.reads_fields() { SchemaIndex::new(answer) } else { SchemaIndex::default() };
-    let poses = collect_poses(answer, sites);
+    let mut poses = collect_poses(answer, sites);
+    if sites.iter().any(|site| site.filter.has_shape()) {
+        let mut sequences = BTreeMap::<_, SequenceSet>::new();
+        for event in answer.loaded_events() {
+            sequences.entry(event.chain()).or_default().insert(SequenceRange::new(event.sequence(), event.sequence()));
+        }
+        let header = answer.get_header();
+        let has_next_poses = header.gathered_selection.as_ref().unwrap_or(&header.selection).has_area();
+        poses.bundle = Some(BundleEntries { sequences, has_next_poses });
+    }
     for event in events {
-        let Some(site_index) = find_site(sites, &event, &poses) else { continue };
+        let Some((site_index, presence)) = locate_in_sites(sites, &event, &poses) else { continue };
         let (filter, schema_id) = (&sites[site_index].filter, schemas.find_entry(answer, &event));
         if let Some(id) = schema_id.filter(|id| !formats.contains_key(id)) {
             let schema = payloads.read(&answer.get_event_by_id(id))?;
             formats.insert(id, schema.map_or(PayloadFormat::Unknown, PayloadFormat::from_schema_entry));
         }
         let format = schema_id.map_or(&PayloadFormat::Json, |id| &formats[&id]);
-        let values = match if filter.needs_payload() { payloads.read(&event)? } else { Some(&[][..]) } {
+        let payload = if filter.needs_payload() { payloads.read(&event)? } else { Some(&[][..]) };
+        if presence == Presence::Unknown {
+            let can_match = filter.can_match_payload(event.event_type(), payload, format);
+            fields.unlocated_robots.extend(can_match.then(|| event.robot().to_owned()));
+            continue;
+        }
+        let values = match payload {
             Some(payload) => filter.match_payload(event.event_type(), payload, format, statistics),
             None => {
                 fields.add_robot(event.robot(), "redacted");

@@ -1,13 +1,15 @@
 //! The replica's side of queries.
 
 use bytes::Bytes;
+use cbb_causality::ClockPolicy;
 use cbb_consensus::Control;
 use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::{Platform, WorkClass};
 use cbb_stitch::Verdicts;
-use cbb_storage::{RecordPage, Store, StreamStatus};
+use cbb_storage::{RecordPage, Store, StreamIndex, StreamStatus};
 
-use crate::lookup::messages::{ContainsEntries, FindNames, NameField, ReadRecords};
+use crate::lookup::messages::{ContainsEntries, FindNames, NameField, ReadRecords, ScopedStays};
+use crate::lookup::name_search::has_name_in_stays;
 use crate::rpc::service_error::ServiceError;
 
 /// The size at which a page of records ends.
@@ -40,7 +42,7 @@ pub(crate) struct Service {
 impl Service {
     pub(crate) async fn find_names(
         &self,
-        FindNames { robots, field, names }: FindNames,
+        FindNames { robots, stays, field, names }: FindNames,
     ) -> Result<Vec<bool>, ServiceError> {
         let mut is_found = vec![false; names.len()];
         for status in robots.into_iter().flat_map(|robot| self.store.list_streams(robot)) {
@@ -49,7 +51,16 @@ impl Service {
                     NameField::Zone => summary.zones.contains(&name),
                     NameField::Type => summary.types.contains(&name),
                 };
-                *is_found = self.store.find_last_block(&status.key, SequenceRange::ALL, has_name).await?.is_some();
+                *is_found = match stays.get(&status.key.robot).cloned() {
+                    None => self.store.find_last_block(&status.key, SequenceRange::ALL, has_name).await?.is_some(),
+                    Some(ScopedStays { windows, enrolled_at, clock_error_bound_ns }) => {
+                        let policy = ClockPolicy::new(clock_error_bound_ns, enrolled_at);
+                        let find = move |index: &StreamIndex<'_>, (): &()| {
+                            has_name_in_stays(index, has_name, &windows, &policy)
+                        };
+                        self.store.search_streams(vec![(status.key, ())], find).await?[0]
+                    }
+                };
             }
         }
         Ok(is_found)

@@ -1,7 +1,7 @@
 //! Chooses by a replica's index the next records of a task that can have a match.
 
-use cbb_causality::{ClockPolicy, Interval, RECEIPT_DELAY_NS, Window};
-use cbb_format::{BoundingBox, EntryDelay, SequenceRange, StreamClass, Summary, SummaryFlags};
+use cbb_causality::{ClockPolicy, Interval, Presence, RECEIPT_DELAY_NS, Window};
+use cbb_format::{BoundingBox, EntryDelay, NameHash, SequenceRange, StreamClass, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex};
 
 use super::messages::{Reduction, ScanStep, ScanTask, compute_rank};
@@ -101,13 +101,40 @@ impl CandidateSearch<'_> {
 
     /// Returns whether the task's robot is registered in the area at some time.
     fn is_fixed_machine(&self) -> bool {
-        self.step.sites.iter().any(|site| site.filter.fixed_machines.has_chain(self.task.stream.chain))
+        self.step.sites.iter().any(|site| site.filter.fixed_machines.can_be_inside(self.task.stream.chain))
+    }
+
+    /// Returns whether `summary` can have the task's first event whose presence in the area is unknown.
+    /// `pose_zone` is the zone of a pose before `summary`.
+    fn can_be_unlocated(&self, summary: &Summary, pose_zone: Option<NameHash>) -> bool {
+        let can_lack_location = |(site_index, period): &(usize, Window)| {
+            let (filter, time) = (&self.step.sites[*site_index].filter, Interval::new(period.from, period.to));
+            filter.regions.iter().enumerate().any(|(index, region)| {
+                let registered = filter.fixed_machines.get_presence(self.task.stream.chain, index, time);
+                (!summary.subjects.is_empty() || !matches!(registered, Presence::Outside(_)))
+                    && region.can_lack_location(summary, pose_zone.filter(|_| summary.subjects.is_empty()))
+            })
+        };
+        !self.task.has_unlocated_event && self.step.periods.iter().any(can_lack_location)
+    }
+
+    /// Returns the zone of the last pose before `block`, if the summaries show it.
+    fn find_pose_zone(&self, index: &StreamIndex<'_>, block: &Summary) -> Result<Option<NameHash>, SearchInterrupt> {
+        if !self.step.has_shape() {
+            return Ok(None);
+        }
+        let previous = find_neighbour(index, block.range.sequences, true, has_pose)?;
+        Ok(previous.filter(|previous| previous.zones.len() == 1).map(|previous| previous.zones[0]))
     }
 
     /// Returns whether the registry, or the line between the poses around an entry of `block`, can put it in the area.
     fn is_near_area(&self, index: &StreamIndex<'_>, block: &Summary) -> Result<bool, SearchInterrupt> {
-        if self.is_fixed_machine() || !self.step.has_shape() {
-            return Ok(self.is_fixed_machine());
+        if self.is_fixed_machine()
+            || (self.can_be_unlocated(block, None) && self.can_be_unlocated(block, self.find_pose_zone(index, block)?))
+        {
+            return Ok(true);
+        } else if !self.step.has_shape() {
+            return Ok(false);
         }
         // The neighbours of such a block can be on another branch, in the sealed stream, or behind other vehicles' poses.
         if self.is_forked || self.task.stream.class != StreamClass::Sealed || !block.subjects.is_empty() {
@@ -152,18 +179,29 @@ impl CandidateSearch<'_> {
     ) -> Result<Option<SequenceRange>, SearchInterrupt> {
         let is_descending = self.step.is_descending();
         let Some(rest) = advance_past(remainder, block.range.sequences, is_descending) else { return Ok(None) };
-        let following = find_neighbour(index, block.range.sequences, is_descending, has_pose)?;
+        let has_shape = self.step.has_shape();
+        let following =
+            if has_shape { find_neighbour(index, block.range.sequences, is_descending, has_pose)? } else { None };
         let outside = following.and_then(|following| following.bounds).map(|bounds| self.expand_outside_area(bounds));
+        // A descending scan passes that pose, and no pose locates the entries before the first one.
+        let pose_zone = if self.can_be_unlocated(block, None) { self.find_pose_zone(index, block)? } else { None };
+        let first_pose = match is_descending && pose_zone.is_some() {
+            true => index.find_first_block(SequenceRange::ALL, has_pose)?.map(|block| block.range.sequences.first),
+            false => None,
+        };
         let can_be_inside = |summary: &Summary| {
-            BoundingBox::union(outside, summary.bounds) != outside
-                || !summary.subjects.is_empty()
+            let pose_zone = pose_zone.filter(|_| first_pose.is_none_or(|first| first < summary.range.sequences.first));
+            (has_shape && (BoundingBox::union(outside, summary.bounds) != outside || !summary.subjects.is_empty()))
+                || pose_zone.is_some_and(|zone| summary.zones[..] != [zone])
+                || self.can_be_unlocated(summary, pose_zone)
                 || self.step.sites.iter().any(|site| site.filter.can_match_area(summary))
         };
         let Some(inside) = find_neighbour(index, block.range.sequences, is_descending, can_be_inside)? else {
             return Ok(None);
         };
         // The entries since the last pose before that block have its first pose as a neighbour.
-        let approach = find_neighbour(index, inside.range.sequences, !is_descending, has_pose)?;
+        let approach =
+            if has_shape { find_neighbour(index, inside.range.sequences, !is_descending, has_pose)? } else { None };
         // Without a pose in between, they have the same neighbours as the end of `block`, which is not near.
         let after_block = advance_past(SequenceRange::ALL, block.range.sequences, is_descending).unwrap_or(rest);
         let approach = approach.filter(|approach| after_block.intersect(&approach.range.sequences).is_some());
@@ -180,8 +218,12 @@ impl CandidateSearch<'_> {
             (Candidates { remainder: Some(self.task.sequences), ..Candidates::default() }, 0);
         for _ in 0..MAX_VISITED_BLOCKS {
             let Some(remainder) = found.remainder.filter(|_| byte_count < self.step.max_task_bytes) else { break };
-            let can_match =
-                |summary: &Summary| self.can_match(summary, self.step.has_shape() || self.is_fixed_machine());
+            let can_match = |summary: &Summary| {
+                self.can_match(
+                    summary,
+                    self.step.has_shape() || self.is_fixed_machine() || self.can_be_unlocated(summary, None),
+                )
+            };
             let block = match self.step.is_descending() {
                 true => index.find_last_block(remainder, can_match)?,
                 false => index.find_first_block(remainder, can_match)?,

@@ -72,6 +72,8 @@ pub(crate) struct ScanOutcome {
     pub(crate) reasons: BTreeMap<String, Reason>,
     /// The other robots that are not covered, because they were suspended. They are sorted.
     pub(crate) suspended_robots: Vec<String>,
+    /// The robots for which a step has stated [`TaskResult::has_unlocated_event`].
+    pub(crate) unlocated_robots: BTreeSet<String>,
     /// By robot name: what a table's rows lack. [`RobotScan::reason`] is not set.
     pub(super) robot_scans: BTreeMap<String, RobotScan>,
     pub(crate) is_timed_out: bool,
@@ -316,11 +318,12 @@ impl Coordinator<'_> {
                 sender.send(rows).await.map_err(|_| QueryError::Unavailable("the reader has left".into()))?;
             }
             for (task, result) in step.tasks.iter().zip(results) {
+                let has_unlocated_event = task.has_unlocated_event || result.has_unlocated_event;
                 if result.is_refused {
                     refusing_node = Some(node);
                     refused_tasks.push(task.clone());
                 } else if let Some(sequences) = self.add_result(group, &step, task, result)? {
-                    tasks.push(ScanTask { sequences, ..task.clone() });
+                    tasks.push(ScanTask { sequences, has_unlocated_event, ..task.clone() });
                 }
             }
             max_task_bytes = (max_task_bytes * RANKED_GROWTH_FACTOR).min(STEP_BYTES);
@@ -377,6 +380,7 @@ impl Coordinator<'_> {
         for (site, statistics) in group.sites.iter().zip(result.partial_counts) {
             outcome.counts.add_counts(count_fields, &site.name, &robot.name, statistics)?;
         }
+        outcome.unlocated_robots.extend(result.has_unlocated_event.then(|| robot.name.clone()));
         outcome.field_statistics.add_counts(&result.field_statistics);
         if result.is_provisional || result.field_statistics.has_unread_payloads() {
             let scan = outcome.robot_scans.entry(robot.name.clone()).or_default();

@@ -157,7 +157,26 @@ impl CoverageCheck<'_> {
 
     /// Evaluates the end of the window, which is all that a later entry or a finding can affect.
     pub(super) async fn evaluate_end(&self, robots: &[Arc<Robot>]) -> Result<(), QueryError> {
-        self.evaluate_window(robots, Window { from: self.window.to, ..self.window }).await
+        let end = Window { from: self.window.to, ..self.window };
+        let Some(answer) = self.evaluate_window(robots, end).await? else { return Ok(()) };
+        if self.site.area == Default::default() {
+            return Ok(());
+        }
+        // A robot without watermarks needs a later entry if it would be elsewhere, which depends on the whole window.
+        let summary = answer.get_summary();
+        let lacks_watermarks = |robot: &&Arc<Robot>| {
+            summary.coverage_final.get(&robot.name) == Some(&false) && !summary.sources.contains_key(&robot.name)
+        };
+        let mut robots = Vec::from_iter(robots.iter().filter(lacks_watermarks).cloned());
+        for window in [end, self.window] {
+            let (zones, near) = self.site.area.clone();
+            let selection = Selection { zones, near, ..self.create_selection(window) };
+            if let Some(answer) = self.evaluate_selection(&robots, selection).await? {
+                robots.retain(|robot| answer.get_summary().incomplete.iter().any(|span| span.robot == robot.name));
+            }
+        }
+        robots.iter().for_each(|robot| self.coverage.add_reason(&robot.name, Reason::NotSealed));
+        Ok(())
     }
 
     /// Evaluates `times` of `robot` until one of them has a missing span.
@@ -186,24 +205,36 @@ impl CoverageCheck<'_> {
         Ok(())
     }
 
-    async fn evaluate_window(&self, robots: &[Arc<Robot>], window: Window) -> Result<(), QueryError> {
-        if robots.is_empty() {
-            return Ok(());
-        }
+    fn create_selection(&self, window: Window) -> Selection {
         // An expired payload hides no match of a condition on headers, and those of anchors never expire alone.
         let types = if self.needs_payloads { self.site.filter.types.clone() } else { vec![system::ANCHOR.into()] };
-        let selection = Selection { types, ..Selection::new(&self.site.name, window.from, window.to) };
-        match self
-            .session
-            .evaluate_coverage(self.session.find_permitted_site(&self.site.name)?, selection, robots)
-            .await
-        {
-            Err(QueryError::TooLarge(_)) => {
-                robots.iter().for_each(|robot| self.coverage.add_reason(&robot.name, Reason::TimeUnknown))
-            }
-            answer => self.add_evaluated_reasons(&answer?, robots),
+        Selection { types, ..Selection::new(&self.site.name, window.from, window.to) }
+    }
+
+    /// Returns the coverage of `robots`, unless there are none or their entries are too many.
+    async fn evaluate_selection(
+        &self,
+        robots: &[Arc<Robot>],
+        selection: Selection,
+    ) -> Result<Option<Answer>, QueryError> {
+        if robots.is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        let site = self.session.find_permitted_site(&self.site.name)?;
+        match self.session.evaluate_coverage(site, selection, robots).await {
+            Err(QueryError::TooLarge(_)) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    /// Adds the reasons of `robots` in `window`, and returns the answer that has them.
+    async fn evaluate_window(&self, robots: &[Arc<Robot>], window: Window) -> Result<Option<Answer>, QueryError> {
+        let answer = self.evaluate_selection(robots, self.create_selection(window)).await?;
+        match &answer {
+            Some(answer) => self.add_evaluated_reasons(answer, robots),
+            None => robots.iter().for_each(|robot| self.coverage.add_reason(&robot.name, Reason::TimeUnknown)),
+        }
+        Ok(answer)
     }
 
     fn add_evaluated_reasons(&self, answer: &Answer, robots: &[Arc<Robot>]) {

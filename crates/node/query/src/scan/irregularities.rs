@@ -129,7 +129,9 @@ fn list_breaks(
     breaks.push(Interval::new(earliest, i64::MAX));
     breaks.retain(|interval| !interval.is_empty() && interval.overlaps(window));
     // A fork before the window, or a loss that is declared after the window, can affect the window up to its end.
+    // So can a delayed event that follows the last entry.
     if status.is_forked
+        || earliest <= window.add_max_delay().to
         || status.ranges.len() > 1
         || index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_some()
         || awaits_watermark(index, window, policy)?

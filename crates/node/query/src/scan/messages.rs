@@ -23,6 +23,8 @@ pub(super) struct ScanTask {
     pub(super) earlier_sequences: SequenceSet,
     /// As [`super::ranges::StreamRanges::late_records`].
     pub(super) late_records: SequenceSet,
+    /// Whether an earlier step has stated [`TaskResult::has_unlocated_event`], so that no further one is looked for.
+    pub(super) has_unlocated_event: bool,
 }
 
 /// What a replica makes of the matches.
@@ -106,6 +108,8 @@ pub(super) struct TaskResult {
     pub(super) min_skipped_hlc: Option<u64>,
     /// Whether an upload can still change a field, a citation or a retained value of a table's row.
     pub(super) is_provisional: bool,
+    /// Whether an event meets all other conditions, and its presence in the area is unknown.
+    pub(super) has_unlocated_event: bool,
     pub(super) matches: Vec<Match>,
     /// One element for each of [`ScanStep::sites`]. Rows are counted too.
     pub(super) partial_counts: Vec<MatchCounts>,

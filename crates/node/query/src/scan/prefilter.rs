@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use cbb_causality::Presence;
 use cbb_format::{
     DecodedSegment, EntryDelay, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, SummaryFlags,
 };
@@ -97,11 +98,10 @@ fn filter_records(
                 let site_index = site_index.expect("the caller passes only candidates with a site");
                 let filter = &step.sites[site_index].filter;
                 let point = TrackPoint::from_entry(record.get_summary().stream.chain, &entry);
-                if !filter.matches_kind(entry.event_type, header.flags.urgent)
-                    || !filter.matches_area(point, bounds, poses)
-                {
+                if !filter.matches_kind(entry.event_type, header.flags.urgent) {
                     continue;
                 }
+                let Some(presence) = filter.locate_entry(entry.event_type, point, bounds, poses) else { continue };
                 let payload = entry.payload.get_bytes();
                 // The bounds do not show how far a late event reaches back.
                 if header.flags.delay == EntryDelay::MAX || (payload.is_none() && filter.needs_payload()) {
@@ -109,6 +109,10 @@ fn filter_records(
                     continue;
                 }
                 let format = schemas.get_format(entry.event_type, header.sequence);
+                if presence == Presence::Unknown {
+                    progress.result.has_unlocated_event |= filter.can_match_payload(entry.event_type, payload, format);
+                    continue;
+                }
                 let match_counts = &mut progress.result.field_statistics;
                 if filter.match_payload(entry.event_type, payload.unwrap_or_default(), format, match_counts).is_none() {
                     continue;

@@ -132,7 +132,14 @@ pub(super) fn create_tasks(views: Vec<StreamRanges>) -> Vec<ScanTask> {
             let sequences = SequenceRange::new(pair[0], pair[1] - 1);
             let mut earlier_sequences = SequenceSet::from_iter(ranges.iter().map(|range| range.sequences));
             earlier_sequences.remove(SequenceRange { first: sequences.first, ..SequenceRange::ALL });
-            tasks.push(ScanTask { stream, sequences, heads, earlier_sequences, late_records: late_records.clone() });
+            tasks.push(ScanTask {
+                stream,
+                sequences,
+                heads,
+                earlier_sequences,
+                late_records: late_records.clone(),
+                has_unlocated_event: false,
+            });
         }
     }
     tasks

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+use cbb_causality::Presence;
 use cbb_control_state::ControlState;
 use cbb_convert::{ScanBatch, ScanColumns};
 use cbb_evidence::{Answer, CitationStatus, Event, EvidenceError, Reason};
@@ -12,7 +13,7 @@ use super::messages::{Match, Reduction, ScanStep, compute_rank};
 use super::prefilter::TaskProgress;
 use crate::matching::count::Counter;
 use crate::matching::field_statistics::FieldStatistics;
-use crate::matching::filter::find_site;
+use crate::matching::filter::locate_in_sites;
 use crate::matching::pose_tracks::PoseTracks;
 use crate::replica::schemas::SchemaHistory;
 
@@ -97,9 +98,14 @@ impl Evaluation {
         {
             result.partial_counts.resize_with(step.sites.len(), Default::default);
             for event in self.iter_events(task_index) {
-                let Some(site_index) = find_site(&step.sites, &event, poses) else { continue };
+                let Some((site_index, presence)) = locate_in_sites(&step.sites, &event, poses) else { continue };
                 let (site, sequence, event_type) = (&step.sites[site_index], event.sequence(), event.event_type());
                 let payload = if step.needs_payloads() { payloads.read(&event)? } else { Some(&[][..]) };
+                if presence == Presence::Unknown {
+                    let format = schemas[task_index].get_format(event_type, sequence);
+                    result.has_unlocated_event |= site.filter.can_match_payload(event_type, payload, format);
+                    continue;
+                }
                 let match_counts = if tallied_sequences.contains(sequence) {
                     &mut discarded_statistics
                 } else {

@@ -106,7 +106,7 @@ impl QuerySession {
         loader.load_cited_records().await?;
         let can_refine_order = best.limit < MAX_ORDERED_MATCHES && loader.count_entries() < MAX_ORDERED_ENTRIES;
         let selection = search.selections[0].clone();
-        let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
+        let absent_types = self.list_absent_types(&mut loader, selection).await;
         let unknown_types = self.list_names_unknown_everywhere(&sites, NameField::Type, absent_types).await?;
         let header = Arc::make_mut(&mut loader.header);
         header.unknown_types.clone_from(&unknown_types);
@@ -119,6 +119,7 @@ impl QuerySession {
         let is_shared = sites.iter().all(|site| site.time_zone == sites[0].time_zone);
         let mut fields =
             SearchFields::new(if is_shared { &sites[0].time_zone } else { "UTC" }, reasons, is_timed_out, &answer);
+        fields.unlocated_robots = outcome.unlocated_robots;
         fields.warnings.extend((!has_robots).then(Warning::from_empty_selection));
         (fields.unknown_types, fields.suspended, fields.truncated) = (unknown_types, suspended_robots, is_truncated);
         let (search, filters, state) = (search.clone(), filters.to_vec(), self.state.clone());
