@@ -84,3 +84,26 @@ async fn reports_a_shard_without_a_quorum_and_delivers_what_it_saves_later() {
     tail.read_until(&[receipt]).await;
     agent.finish().await;
 }
+
+#[tokio::test]
+async fn stream_that_starts_before_a_loss_of_quorum_is_known_delivers_what_is_saved_later() {
+    let cluster = start_two_warehouses().await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "drive"})).await;
+    for index in [4, 5] {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    let receipt = agent.send_request(json!({"type": "collision", "urgent": true})).await;
+    let selection = "query --site plant --from -1min --type collision --format json";
+    wait_until("the last replica has the event", async || {
+        (cluster.run(selection).await.parse_json()["event_count"] == 1).then_some(())
+    })
+    .await;
+
+    let mut tail = RunningTail::start(&cluster, "cursor", "--site plant").await;
+    for index in [4, 5] {
+        cluster.nodes.start_node(index).await.unwrap();
+    }
+    tail.read_until(&[receipt]).await;
+    agent.finish().await;
+}

@@ -7,11 +7,14 @@ use cbb_evidence::SiteScope;
 use cbb_platform::Platform;
 
 use crate::evaluation::timing::PhaseTimer;
+use crate::lookup::messages::{FindNames, NameField};
 use crate::reading::deferred_checks::DeferredChecks;
 use crate::reading::fetch::Fetcher;
 use crate::reading::planner::Planner;
 use crate::rpc::shard_client::ShardClient;
 use crate::{QueryError, QueryOptions};
+
+const QUORUM_PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// One attempt at a query, on one version of the control state. Clones share its timer.
 #[derive(Clone)]
@@ -39,6 +42,21 @@ impl QuerySession {
         let is_usable = |node: &_| control.is_node_live(*node) || control.is_declared_lost(*node);
         let nodes = self.state.shards.get(shard).map(|shard| shard.list_nodes());
         nodes.is_some_and(|nodes| nodes.into_iter().filter(is_usable).count() < cbb_control_state::QUORUM_SIZE)
+    }
+
+    /// Returns whether a quorum of every shard answers now. [`Self::lacks_quorum`] learns of a failure only seconds later.
+    pub(crate) async fn confirm_quorums(&self) -> bool {
+        if self.state.shards.iter().any(|shard| self.lacks_quorum(shard.id)) {
+            return false;
+        }
+        let probes = self.state.shards.iter().map(|shard| async move {
+            let (robots, stays, names) = Default::default();
+            let quorum =
+                self.shards.read_quorum(shard, FindNames { robots, stays, field: NameField::Type, names }).await;
+            quorum.ok().filter(|quorum| quorum.is_quorum).map(drop).ok_or(())
+        });
+        let probes = futures::future::try_join_all(Vec::from_iter(probes));
+        matches!(tokio::time::timeout(QUORUM_PROBE_TIMEOUT, probes).await, Ok(Ok(_)))
     }
 
     /// Runs `gather` on a session that defers its checks, and again on this one if any of them fails.

@@ -131,8 +131,8 @@ impl ScopedEngine {
         let state = session.state.clone();
         let Some(from_ns) = from_ns else {
             // What a shard without a quorum has received so far is saved only later.
-            let has_stalled_shard = state.shards.iter().any(|shard| session.lacks_quorum(shard.id));
-            let min_receipt_ns = if has_stalled_shard { 0 } else { log.get_time() };
+            let start_ns = log.get_time();
+            let min_receipt_ns = if session.confirm_quorums().await { start_ns } else { 0 };
             return Ok(StreamCursor::new(&state, state.transparency.frontier.get_size(), min_receipt_ns));
         };
         let index = log.find_index_before(&state, from_ns.saturating_sub(CLOCK_MARGIN_NS)).await?;
