@@ -28,6 +28,7 @@ The [docs](../docs/README.md) describe the current product, and the [known issue
 - [Dating a boot that never connected](decisions/unanchored-boots.md)
 - [Location: who was elsewhere](decisions/location.md)
 - [The coverage of a query's observers comes from the index](decisions/observer-coverage.md)
+- [A late event of an ended loss still has no lower bound](decisions/late-event-in-an-ended-loss.md)
 - [One record of presence](decisions/presence-record.md)
 - [A zone's window that contains the robots' first start](decisions/presence-at-first-start.md)
 - [Spellings of a zone, and maps in degrees](decisions/zone-spellings.md)

@@ -132,7 +132,7 @@ impl<'a> Search<'a> {
 
     /// Returns a search of the same snapshot that does not access the cold tier.
     pub fn without_extents(&self) -> Self {
-        Self { reads_extents: false, ..Self::new(self.disk, self.snapshot, self.can_block) }
+        Self { reads_extents: false, roots: self.roots.clone(), ..Self::new(self.disk, self.snapshot, self.can_block) }
     }
 
     /// Returns the disk, if this search may read its data files.

@@ -7,7 +7,7 @@ use cbb_causality::{ClockPolicy, Interval, Window};
 use cbb_format::{SequenceRange, Summary, SummaryFlags, loss, system, watermark};
 use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
 
-use crate::lookup::record_search::has_left;
+use crate::lookup::record_search::{get_end_time, has_left};
 use crate::lookup::window_search::estimate_part_times;
 
 /// Returns whether the index shows that the sealed stream of `status` has every event of `window`.
@@ -21,11 +21,6 @@ pub(crate) fn is_window_stored(
         let check = WindowCheck { index, window, policy };
         Ok(!status.is_forked && check.is_settled_before(u64::MAX)? && !check.has_hole(status)? && !check.has_loss()?)
     })
-}
-
-/// Returns an upper bound on the time of the last entry of `summary`, by its receipt and its seal.
-fn get_end_time(summary: &Summary) -> i64 {
-    summary.time_estimate.map_or(i64::MAX, |estimate| estimate.latest).min(summary.received_at)
 }
 
 struct WindowCheck<'a> {

@@ -28,6 +28,11 @@ pub(crate) fn has_left(summary: &Summary, departure: i64) -> bool {
     summary.first.boot == summary.last.boot && start.is_some_and(|start| start > departure)
 }
 
+/// Returns an upper bound on the time of the last entry of the record or block `summary`, by its receipt and its seal.
+pub(crate) fn get_end_time(summary: &Summary) -> i64 {
+    summary.time_estimate.map_or(i64::MAX, |estimate| estimate.latest).min(summary.received_at)
+}
+
 /// Adds the entries that link the salvaged or revoked ones of `sequences` to their sealed predecessor, whose anchors date
 /// them. `statuses` are the streams of their chain.
 pub(crate) fn add_links_to_trunk<'a>(sequences: &mut SequenceSet, statuses: impl Iterator<Item = &'a StreamStatus>) {

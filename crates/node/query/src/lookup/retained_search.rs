@@ -73,3 +73,39 @@ pub(crate) fn add_retained(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use cbb_format::{EntryFlags, StoredRecord};
+    use cbb_storage::StreamIndex;
+    use cbb_storage::testing::TestChain;
+
+    use super::*;
+    use crate::testing::open_store_with;
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the older retained entry is omitted")]
+    async fn known_issue_finds_two_retained_types_with_the_same_single_digest() {
+        let mut chain = TestChain::generate(1, 100);
+        for event_type in ["older", "newer"] {
+            chain.append_entry(event_type, Vec::new(), EntryFlags { retained: true, ..Default::default() }, Vec::new());
+            chain.extend_to(chain.entries.len() as u64 + 99);
+        }
+        // Release 0.4.0 saved one digest of each retained name.
+        let collide = |record: StoredRecord| {
+            let mut summary = record.get_summary().clone();
+            summary.retained_types.truncate(1);
+            summary.retained_types.fill(NameHash([0; 4]));
+            record.replace_summary(summary)
+        };
+        let store = open_store_with(chain.build_records(10).into_iter().map(collide).collect()).await;
+        let status = store.list_streams(chain.stream.robot).remove(0);
+        let find_needed = move |index: &StreamIndex<'_>, _: &()| {
+            let mut search = StreamSearch::default();
+            add_retained(&RecordSearch::new(index, &status), &mut search, 290, None).map(|()| search.needed)
+        };
+        let needed = store.search_streams(vec![(chain.stream, ())], find_needed).await.unwrap().remove(0);
+        assert!(needed.contains(200));
+        assert!(needed.contains(100), "the older retained entry is omitted");
+    }
+}

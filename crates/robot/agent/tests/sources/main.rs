@@ -84,6 +84,21 @@ async fn names_a_client_that_ends_while_the_agent_is_stopped() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the buffered event costs its coverage")]
+async fn known_issue_downtime_with_a_buffered_event_is_covered() {
+    let (mut machine, mut client) = start_with_producer().await;
+    machine.stop_agent().await;
+    send_event(&mut client, &create_event("brake")).unwrap();
+    machine.run_for(SECOND, &mut [&mut client]).await;
+    let time = machine.get_time();
+    machine.run_for(SECOND, &mut [&mut client]).await;
+    machine.start_agent();
+    machine.run_for(2 * SECOND, &mut [&mut client]).await;
+    assert_eq!(count_entries(&machine, "brake"), 1);
+    assert_eq!(machine.get_coverage(time), Coverage::Covered, "the buffered event costs its coverage");
+}
+
+#[tokio::test(start_paused = true)]
 async fn covers_the_downtime_of_a_client_that_resumes_its_session() {
     let (mut machine, mut client) = start_with_producer().await;
     machine.stop_agent().await;
