@@ -21,4 +21,14 @@ The warning is a caution and no `incomplete` one, because any robot that is swit
 
 ## Cost
 
-The request and the reply each have one more byte for each robot.
+Three nodes held 3,000 robots of one site, with one event a second for 35 s. Each build was started three times on that data, alternately, and answered 40 queries of one robot for each window.
+These are test builds on a loaded machine. The nodes had just restarted, so every head was in an index page and none in memory.
+
+| For each query, over all nodes | Before | After |
+|---|---|---|
+| CPU time, all robots covered | 89, 72 and 71 ms | 97, 98 and 103 ms |
+| CPU time, all robots unsealed | 96, 72 and 82 ms | 89, 99 and 111 ms |
+| Bytes sent, in the runs with the fewest | 143.5 kB | 149.5 kB |
+
+That is about 4 µs for each robot on each of two replicas, or a third more, whether or not the robots are incomplete. The request and the reply each have one more byte for each robot, and there is no further round trip.
+Sharing the index's roots between the two searches gained nothing measurable. The searches for an offline robot were afterwards made to end at the root, which the table lacks. No storm was measured.

@@ -41,20 +41,23 @@ impl WindowCheck<'_> {
     fn is_settled_before(&self, end: u64) -> Result<bool, SearchInterrupt> {
         let Some(earlier) = end.checked_sub(1).map(|last| SequenceRange::new(0, last)) else { return Ok(false) };
         let has_watermark = |summary: &Summary| watermark::find_min_lag_bound_ns(summary).is_some();
-        let Some(block) = self.index.find_last_block(earlier, has_watermark)? else {
-            let Some(block) = self.index.find_last_block(earlier, |_| true)? else { return Ok(false) };
-            return Ok(self
-                .list_parts(&block)?
-                .iter()
-                .any(|(part, [_, last])| part.range.sequences.last < end && last.is_after(self.window)));
+        // For a robot that is offline, this ends each search at the index's root.
+        let ends_later = |summary: &Summary| get_end_time(summary) > self.window.to;
+        let Some(block) =
+            self.index.find_last_block(earlier, |summary| ends_later(summary) && has_watermark(summary))?
+        else {
+            let Some(block) = self.index.find_last_block(earlier, ends_later)? else { return Ok(false) };
+            let is_later = |(part, [_, last]): &(Summary, [Interval; 2])| {
+                part.range.sequences.last < end && last.is_after(self.window)
+            };
+            return Ok(self.index.find_last_block(earlier, has_watermark)?.is_none()
+                && self.list_parts(&block)?.iter().any(is_later));
         };
         // A watermark is after the window if its entry is after this time.
         let get_deadline = |summary: &Summary| {
             self.window.to.saturating_add_unsigned(watermark::find_min_lag_bound_ns(summary).unwrap_or(u64::MAX))
         };
-        if get_end_time(&block) <= self.window.to {
-            return Ok(false);
-        } else if block.range.sequences.last < end && has_left(&block, get_deadline(&block)) {
+        if block.range.sequences.last < end && has_left(&block, get_deadline(&block)) {
             return Ok(true);
         }
         let parts = self.list_parts(&block)?;
