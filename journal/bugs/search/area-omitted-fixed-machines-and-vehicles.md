@@ -8,7 +8,7 @@
 
 **Fix.** The coordinator locates fixed machines with the query's `get_fixed_location` and `locate_fixed`, and sends the periods with each step. Lines use the query's geometry. A replica lists the vehicles whose events need a pose, and follows each through the blocks that name it. The index skips only blocks whose poses stay in one box that misses the area, so no line between them can cross it.
 
-The query's `Tracker` was not reused. It decides about a robot in a window, and selects what it cannot exclude, such as every event of a zone that overlaps the area by a centimetre. A count must not include those, so a search [names their robots](area-silent-about-unlocated-events.md).
+The query's `Tracker` was not reused. It decides about a robot in a window, and selects what it cannot exclude, such as every event of a zone that overlaps the area by a centimetre. A count must not include those, so a search [names their robots](area-silent-about-unlocated-events.md). The first fix still listed the events of a machine that was registered only in such a zone, which a tester found.
 
 **Cost.** A search of an area with a shape decodes the headers of its candidates once more, and reads every block of a bridge that has a searched type. A robot that drives around the area takes one index search for each side that it passes. None of this was measured.
 

@@ -8,7 +8,7 @@ use cbb_format::{BoundingBox, NameHash, Pose, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::geometry::{Line, Overlap, can_box_meet};
-use crate::{Circle, Polygon, Presence, ZoneMap, normalize_zone_name};
+use crate::{Circle, Polygon, ZoneMap, normalize_zone_name};
 
 /// The spatial condition of a selection. A robot must meet each part that is set.
 #[derive(Clone, Copy, Debug)]
@@ -249,19 +249,6 @@ impl Region<'_> {
     }
 }
 
-/// The poses of one robot or vehicle around an event without a pose.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct NeighbourPoses {
-    /// The last pose before the event, if it was reported in the event's zone.
-    pub previous: Option<Pose>,
-    /// The first pose after the event, if it was reported in the event's zone.
-    pub next: Option<Pose>,
-    /// Whether any pose precedes the event.
-    pub has_earlier_pose: bool,
-    /// Whether the evidence can lack the next pose. `next` is then `None`.
-    pub is_next_unknown: bool,
-}
-
 /// A [`Region`] as a condition on single events.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventRegion {
@@ -275,7 +262,7 @@ pub struct EventRegion {
     excludes_other_zones: bool,
     /// The same for the hash of each known spelling.
     excluded_hashes: BTreeMap<NameHash, bool>,
-    is_drawn: bool,
+    pub(crate) is_drawn: bool,
     circle: Option<Circle>,
     polygons: Vec<Polygon>,
 }
@@ -284,30 +271,6 @@ impl EventRegion {
     /// Returns whether an event's own `zone` or `pose` is inside.
     pub fn contains_event(&self, zone: &str, pose: Option<Pose>) -> bool {
         self.contains_zone(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
-    }
-
-    /// Locates an event with `zone` and `pose` as [`crate::Tracker`] locates a robot, except that a zone which is partly
-    /// inside leaves it unknown. `registered` is the result of [`Region::locate_fixed`] for the event's machine.
-    pub fn locate_event(
-        &self,
-        zone: &str,
-        pose: Option<Pose>,
-        neighbours: NeighbourPoses,
-        registered: Presence,
-    ) -> Presence {
-        let NeighbourPoses { previous, next, has_earlier_pose, is_next_unknown } = neighbours;
-        let line = previous.or(next).zip(next.or(previous)).map(|ends| <[_; 2]>::from(ends).map(Pose::get_position_mm));
-        let is_between_poses = (previous.is_some() && !is_next_unknown) || (has_earlier_pose && next.is_some());
-        let can_poses_exclude = self.is_drawn || !zone.is_empty();
-        if self.contains_event(zone, pose) || line.is_some_and(|line| self.meets_line(line)) {
-            Presence::Inside
-        } else if ((pose.is_some() || is_between_poses) && can_poses_exclude) || self.excludes_zone(zone) {
-            Overlap::Disjoint.into()
-        } else if previous.is_some() && is_next_unknown {
-            Presence::Unknown
-        } else {
-            registered
-        }
     }
 
     /// Returns whether [`Self::locate_event`] can depend on the registry for an entry of `summary`.
@@ -319,12 +282,12 @@ impl EventRegion {
         })
     }
 
-    fn excludes_zone(&self, zone: &str) -> bool {
+    pub(crate) fn excludes_zone(&self, zone: &str) -> bool {
         let zone = if self.is_normalized { normalize_zone_name(zone) } else { zone.into() };
         self.excluded_zones.get(&*zone).copied().unwrap_or(self.excludes_other_zones && !zone.is_empty())
     }
 
-    fn meets_line(&self, line: Line) -> bool {
+    pub(crate) fn meets_line(&self, line: Line) -> bool {
         self.circle.is_some_and(|circle| circle.meets_line(line))
             || self.polygons.iter().any(|polygon| polygon.meets_line(line))
     }

@@ -450,10 +450,11 @@ async fn list_unlocated_robots(cluster: &TestCluster, options: &str) -> (String,
 
 #[tokio::test]
 async fn search_of_an_area_names_each_robot_with_an_unlocated_match() {
-    let robots = ["aisle", "cleared", "door", "late", "parked", "partial", "silent"];
+    let robots = ["aisle", "cleared", "door", "late", "parked", "partial", "ramp-door", "silent"];
     let cluster = start_with_robots("[archive]\ndirectory = '../..'\n", &robots).await;
     location::update_map(&cluster, &[("dock", 0, 10), ("ramp", 8, 14), ("aisle", 20, 30)]).await;
     cluster.run("robot locate door --at 90,0").await.assert_success();
+    cluster.run("robot locate ramp-door --zone ramp").await.assert_success();
     let (collision, park) =
         (json!({"type": "collision"}), json!({"type": "park", "pose": {"x": 90, "y": 0, "heading": 0}}));
     let enter = |zone: &str| json!({"type": "enter", "zone": zone});
@@ -463,7 +464,8 @@ async fn search_of_an_area_names_each_robot_with_an_unlocated_match() {
         vec![collision.clone()],
         vec![collision.clone(), park.clone(), park.clone(), collision.clone()],
         vec![park, collision.clone(), collision.clone()],
-        vec![enter("ramp"), collision],
+        vec![enter("ramp"), collision.clone()],
+        vec![collision],
         vec![json!({"type": "tick"})],
     ];
     let record_runs = async |(robot, events): (&str, Vec<Value>)| {
@@ -478,7 +480,7 @@ async fn search_of_an_area_names_each_robot_with_an_unlocated_match() {
     cluster.run("archive run --all").await.assert_success();
     for options in ["", "--newest-first", "--count", OFFLINE] {
         let (names, sources) = list_unlocated_robots(&cluster, &format!("{selection} {options}")).await;
-        assert_eq!((&*names, sources.len()), ("cleared, late, partial", 0), "{options}");
+        assert_eq!((&*names, sources.len()), ("cleared, late, partial, ramp-door", 0), "{options}");
     }
     assert_eq!(list_unlocated_robots(&cluster, &format!("{selection} --text absent")).await.0, "");
 }

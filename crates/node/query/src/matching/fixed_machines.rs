@@ -23,7 +23,7 @@ impl FixedMachines {
         for record in records.take_while(|_| !regions.is_empty()) {
             let (record, mut periods) = (record.borrow(), Vec::new());
             for (period, location) in record.list_fixed_periods(site) {
-                let presences = regions.iter().map(|region| region.locate_fixed(&location.zone, location.point));
+                let presences = regions.iter().map(|region| region.locate_fixed_events(&location.zone, location.point));
                 periods.extend(presences.enumerate().map(|(index, presence)| (index, period, presence)));
             }
             chains
