@@ -226,6 +226,9 @@ async fn only_the_first_pose_after_the_end_of_a_pose_follows_a_change_of_zone() 
         machine.run_for(SECOND, &mut [&mut safety]).await;
         send_event(&mut safety, &create_event("collision")).unwrap();
         machine.run_for(SECOND, &mut [&mut safety]).await;
+        if let Some(zone) = zone {
+            assert_eq!(list_zones(&machine), ["", zone], "the zone has already replaced the pose");
+        }
         send_event(&mut safety, &create_event("locate")).unwrap();
         machine.run_for(SECOND, &mut [&mut safety]).await;
         if is_restarted {

@@ -197,7 +197,7 @@ impl ChainWriter {
         if is_path_interrupted {
             self.sources.replace_path_interruption(true);
         }
-        if is_path_interrupted && next_zone == zone {
+        if is_path_interrupted && next_zone == zone && !self.location.is_pose_replaced {
             // A pose stays in force until the zone changes, so the robot leaves its zone for one entry.
             self.location.pending_zone = Some(if zone.is_empty() { UNLOCATED_ZONE } else { "" }.into());
             self.append_system_event(&SystemEvent::Heartbeat);
@@ -226,7 +226,9 @@ impl ChainWriter {
         if event.get_vehicle().is_some() {
             return;
         }
+        self.location.is_pose_replaced |= event.zone.is_some_and(|zone| self.get_current_zone() != zone);
         if event.pose.is_some() {
+            self.location.is_pose_replaced = false;
             self.sources.set_locator(LocationField::Pose, Some(source_id));
         }
         if event.zone.is_some() {

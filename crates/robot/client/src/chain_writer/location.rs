@@ -16,6 +16,8 @@ pub(super) struct Location {
     pub pending_zone: Option<Name>,
     /// No event has named the zone since an unclean restart.
     pub is_zone_unconfirmed: bool,
+    /// An event of this boot has changed the zone since the last pose.
+    pub is_pose_replaced: bool,
     /// The sequence number of this boot's latest `cbb.unconfirmed_zone`.
     pub marker_sequence: Option<u64>,
     /// The zones that `observed` events of this boot named for their first subjects.
