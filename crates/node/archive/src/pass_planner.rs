@@ -101,15 +101,10 @@ impl PassPlanner {
             held = self.hold_finder.find_held_entries(plan, &status).await?;
             self.hold_finder.hold_unexpired_source_list(&stream, cutoff, &mut held).await?;
             self.hold_finder.hold_following_source_lists(&stream, &deleted, &mut held).await?;
-            // A robot whose boot has not wholly expired can still be suspended in it.
-            let can_be_suspended = plan.suspended_robots.contains(&stream.robot)
-                || status
-                    .ranges
-                    .iter()
-                    .map(|range| range.sequences.last)
-                    .max()
-                    .is_some_and(|last| !deleted.contains(last));
-            if can_be_suspended && stream.class == StreamClass::Sealed && !deleted.is_empty() {
+            if plan.suspended_robots.contains(&stream.robot)
+                && stream.class == StreamClass::Sealed
+                && !deleted.is_empty()
+            {
                 self.hold_finder.hold_last_boot_start(&stream, &mut held).await?;
             }
             if let Some(sequences) = plan.kept_headers.get(&stream.chain) {
