@@ -34,6 +34,8 @@ impl Clock for MachineClock {
 pub struct MachineExecutor {
     random: Mutex<StdRng>,
     pub max_disk_delay_ms: AtomicU64,
+    /// The end of the latest disk job that a fault has delayed. That job can outlast its fault.
+    delayed_disk_job_end: Mutex<Option<tokio::time::Instant>>,
     pub max_job_delay_ms: AtomicU64,
     /// Whether the jobs of queries yield to live segments, so that each takes up to [`THROTTLED_JOB_DELAY_MS`].
     pub are_queries_throttled: AtomicBool,
@@ -46,12 +48,23 @@ pub const NORMAL_DISK_DELAY_MS: u64 = 4;
 pub const NORMAL_JOB_DELAY_MS: u64 = 1;
 const THROTTLED_JOB_DELAY_MS: u64 = 600;
 
+impl MachineExecutor {
+    /// Whether a disk job that a fault has delayed is still running.
+    pub fn has_delayed_disk_job(&self) -> bool {
+        self.delayed_disk_job_end.lock().is_some_and(|end| end > tokio::time::Instant::now())
+    }
+}
+
 impl Executor for MachineExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
         let maximum = if class == WorkClass::Disk { &self.max_disk_delay_ms } else { &self.max_job_delay_ms };
         let is_throttled = class == WorkClass::Query && self.are_queries_throttled.load(Ordering::Relaxed);
         let max_delay_ms = if is_throttled { THROTTLED_JOB_DELAY_MS } else { maximum.load(Ordering::Relaxed) };
         let delay = Duration::from_millis(self.random.lock().random_range(0..=max_delay_ms));
+        if class == WorkClass::Disk && max_delay_ms > NORMAL_DISK_DELAY_MS {
+            let mut end = self.delayed_disk_job_end.lock();
+            *end = (*end).max(Some(tokio::time::Instant::now() + delay));
+        }
         let mut is_paused = self.is_paused.subscribe();
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
@@ -84,6 +97,7 @@ impl Machine {
         let executor = MachineExecutor {
             random: Mutex::new(StdRng::from_rng(random)),
             max_disk_delay_ms: NORMAL_DISK_DELAY_MS.into(),
+            delayed_disk_job_end: Mutex::new(None),
             max_job_delay_ms: NORMAL_JOB_DELAY_MS.into(),
             are_queries_throttled: false.into(),
             is_paused: watch::Sender::new(false),

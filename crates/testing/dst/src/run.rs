@@ -153,7 +153,13 @@ impl Simulation {
         let (end_time, deadline) = (self.investigator.true_clock.get_wall_time(), Instant::now() + RECOVERY_TIMEOUT);
         let check_recovery = async |simulation: &Self| {
             simulation.check_recovery(end_time).await?;
-            check_versions(&simulation.world).await
+            check_versions(&simulation.world).await?;
+            // Reads succeed while these disks still hang, and the next steps need a commit.
+            let servers = &simulation.world.servers;
+            match servers.iter().filter(|server| server.machine.executor.has_delayed_disk_job()).count() {
+                count if 2 * count < servers.len() => Ok(()),
+                count => Err(format!("{count} disks still run a job that a fault has delayed")),
+            }
         };
         self.wait_until(check_recovery).await;
         self.join_questions(load, deadline).await;
