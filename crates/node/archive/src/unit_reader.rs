@@ -130,9 +130,8 @@ impl UnitReader {
 
     /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.
     async fn delete_extent(&self, unit: Arc<Unit>, mut summary: Summary) -> Result<Page, ArchiveError> {
-        let first = self.node.store.find_first_anchor_block(&unit.stream, unit.sequences, Timestamp::MIN).await?;
-        let last = self.node.store.find_last_anchor_block(&unit.stream, unit.sequences).await?;
-        summary.anchors = first.into_iter().chain(last).flat_map(|block| block.anchors).collect();
+        summary.anchors =
+            self.node.store.list_outer_anchors(&unit.stream, unit.branch, unit.sequences).await?.into_iter().collect();
         summary.anchors.sort_by_key(|anchor| anchor.sequence);
         summary.anchors.retain(|anchor| unit.sequences.contains(anchor.sequence));
         summary.anchors.dedup();

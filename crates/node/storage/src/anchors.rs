@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use cbb_format::{AnchorSummary, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags, Timestamp};
 
+use crate::ranges::Branch;
 use crate::search::{Node, Order, Search};
 use crate::{BlockSummary, SearchInterrupt, Store, StoreError, StreamIndex};
 
@@ -18,20 +19,35 @@ fn is_tombstone(block: &Node) -> bool {
 }
 
 /// The entries of a stream that can date each other.
-#[derive(Clone, Copy)]
 struct Lineage {
-    /// `None` stands for any branch.
-    branch: Option<u32>,
-    /// A hash-linked range of `branch`. Its predecessors can be stored under any branch.
+    /// Adjacent hash-linked ranges, each with its branch. Without any, the lineage has every branch.
+    parts: Vec<(Branch, SequenceRange)>,
+    /// The sequences of `parts`. Their predecessors can be stored under any branch.
     sequences: SequenceRange,
 }
 
 impl Lineage {
-    const ALL: Self = Self { branch: None, sequences: SequenceRange::ALL };
+    const ALL: Self = Self { parts: Vec::new(), sequences: SequenceRange::ALL };
 
-    /// Returns whether the entry of `node` at `sequence` can belong to this lineage.
-    fn contains(&self, node: &Node, sequence: u64) -> bool {
-        sequence < self.sequences.first || node.matches_branch(self.branch)
+    /// Returns the lineage of `part`. Live entries that overtake a backlog can be stored under another branch than that backlog.
+    fn new(part: (Branch, SequenceRange), linked_ranges: &[(Branch, SequenceRange)]) -> Self {
+        let (mut parts, mut sequences) = (vec![part], part.1);
+        while let Some(&(branch, range)) = linked_ranges
+            .iter()
+            .find(|(_, range)| range.first == sequences.last + 1 || range.last + 1 == sequences.first)
+        {
+            parts.push((branch, range));
+            sequences = SequenceRange::new(sequences.first.min(range.first), sequences.last.max(range.last));
+        }
+        Self { parts, sequences }
+    }
+
+    /// Returns whether an entry of `node` in `sequences` can belong to this lineage.
+    fn contains(&self, node: &Node, sequences: SequenceRange) -> bool {
+        let has_entry = |&(branch, range): &(Branch, SequenceRange)| {
+            node.matches_branch(Some(branch)) && range.intersect(&sequences).is_some()
+        };
+        self.parts.is_empty() || sequences.first < self.sequences.first || self.parts.iter().any(has_entry)
     }
 }
 
@@ -39,11 +55,13 @@ impl StreamIndex<'_> {
     /// Returns the other entries on which the time bounds of the ascending `ranges` depend: two anchor entries on
     /// each side of each range, and the ends of the boots between those. The second anchor bounds the first one's entry.
     pub fn find_anchors(&self, ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
-        let (mut entries, snapshot) = (self.find_lineage_anchors(ranges, Lineage::ALL)?, self.0.snapshot);
+        let (mut entries, snapshot) = (self.find_lineage_anchors(ranges, &Lineage::ALL)?, self.0.snapshot);
         // The nearest anchors by sequence can all be of another branch.
-        for &(branch, sequences) in snapshot.linked_ranges.iter().filter(|_| snapshot.branches.len() > 1) {
+        for &part @ (_, sequences) in snapshot.linked_ranges.iter().filter(|_| snapshot.branches.len() > 1) {
             let ranges = Vec::from_iter(ranges.iter().filter_map(|range| range.intersect(&sequences)));
-            entries.extend(self.find_lineage_anchors(&ranges, Lineage { branch: Some(branch), sequences })?);
+            if !ranges.is_empty() {
+                entries.extend(self.find_lineage_anchors(&ranges, &Lineage::new(part, &snapshot.linked_ranges))?);
+            }
         }
         Ok(entries)
     }
@@ -51,7 +69,7 @@ impl StreamIndex<'_> {
     fn find_lineage_anchors(
         &self,
         ranges: &[SequenceRange],
-        lineage: Lineage,
+        lineage: &Lineage,
     ) -> Result<Vec<SequenceRange>, SearchInterrupt> {
         let (mut entries, mut next_anchor, end) = (Vec::new(), None, lineage.sequences.last);
         for range in ranges {
@@ -87,7 +105,8 @@ impl StreamIndex<'_> {
             entries.extend(anchors.map(|sequence| SequenceRange::new(sequence.saturating_sub(margin), sequence)));
             // A last boot without an anchor is dated by the receipt of its end.
             if inner[1].is_none() && (inner[0].is_none() || !boot_ends.is_empty()) {
-                let head = self.0.find(after, Order::Descending, |node| node.matches_branch(lineage.branch))?;
+                let head =
+                    self.0.find(after, Order::Descending, |node| lineage.contains(node, node.get_sequences()))?;
                 let head = head.filter(|node| !is_tombstone(node));
                 entries
                     .extend(head.map(|node| SequenceRange::new(node.get_sequences().last, node.get_sequences().last)));
@@ -103,7 +122,7 @@ impl StreamIndex<'_> {
             // In a forked chain, only the entries between an anchor and the range show that both are of one branch.
             // Nor does an evaluation join salvaged or revoked entries across a hole.
             let needs_links = self.0.snapshot.is_forked || self.0.snapshot.stream.class != StreamClass::Sealed;
-            let link_end = last.or(lineage.branch.map(|_| end)).or(inner[1]).unwrap_or(range.last);
+            let link_end = last.or(lineage.parts.first().map(|_| end)).or(inner[1]).unwrap_or(range.last);
             let links = [before, SequenceRange::new(range.last, link_end)];
             entries.extend(links.into_iter().filter(|link| needs_links && link.get_count() <= MAX_LINKING_ENTRIES));
             next_anchor = Some(inner[1].unwrap_or(u64::MAX));
@@ -113,7 +132,7 @@ impl StreamIndex<'_> {
 
     /// Returns the last anchor up to `sequence` that retention has not deleted.
     pub fn find_last_anchor(&self, sequence: u64) -> Result<Option<AnchorSummary>, SearchInterrupt> {
-        self.find_anchor(SequenceRange::new(0, sequence), Lineage::ALL, Order::Descending, Timestamp::MIN)
+        self.find_anchor(SequenceRange::new(0, sequence), &Lineage::ALL, Order::Descending, Timestamp::MIN)
     }
 
     /// Returns the blocks that date `block`, without it, in ascending order.
@@ -156,16 +175,18 @@ impl StreamIndex<'_> {
     fn find_anchor(
         &self,
         sequences: SequenceRange,
-        lineage: Lineage,
+        lineage: &Lineage,
         order: Order,
         time: Timestamp,
     ) -> Result<Option<AnchorSummary>, SearchInterrupt> {
         let mut found = None;
         let has_anchor =
-            |node: &Node| node.get_times().latest_beacon > time && lineage.contains(node, node.get_sequences().first);
+            |node: &Node| node.get_times().latest_beacon > time && lineage.contains(node, node.get_sequences());
         self.0.visit(sequences, order, has_anchor, |node| {
             let anchors = node.get_summary().anchors.iter().copied();
-            let anchors = anchors.filter(|anchor| !is_tombstone(&node) && lineage.contains(&node, anchor.sequence));
+            let anchors = anchors.filter(|anchor| {
+                !is_tombstone(&node) && lineage.contains(&node, SequenceRange::new(anchor.sequence, anchor.sequence))
+            });
             let mut anchors =
                 anchors.filter(|anchor| sequences.contains(anchor.sequence) && anchor.proven_earliest > time);
             found = if order == Order::Ascending { anchors.next() } else { anchors.next_back() };
@@ -184,30 +205,54 @@ impl Store {
         sequences: SequenceRange,
         time: Timestamp,
     ) -> Result<Option<Summary>, StoreError> {
-        self.find_anchor_block(stream, sequences, Order::Ascending, time).await
-    }
-
-    /// Returns the last block in `sequences` with an anchor.
-    pub async fn find_last_anchor_block(
-        &self,
-        stream: &StreamKey,
-        sequences: SequenceRange,
-    ) -> Result<Option<Summary>, StoreError> {
-        self.find_anchor_block(stream, sequences, Order::Descending, Timestamp::MIN).await
-    }
-
-    async fn find_anchor_block(
-        &self,
-        stream: &StreamKey,
-        sequences: SequenceRange,
-        order: Order,
-        time: Timestamp,
-    ) -> Result<Option<Summary>, StoreError> {
         let find = move |search: &mut Search<'_>| {
             let has_anchor = |node: &Node| node.get_times().latest_beacon > time;
-            let node = search.find(sequences, order, has_anchor)?;
-            Ok(node.map(|node| node.get_summary().clone()))
+            Ok(search.find(sequences, Order::Ascending, has_anchor)?.map(|node| node.get_summary().clone()))
         };
         self.reader.search(stream, find).await
+    }
+
+    /// Returns the anchors of the first and of the last block of `branch` in `sequences` that have any.
+    pub async fn list_outer_anchors(
+        &self,
+        stream: &StreamKey,
+        branch: u32,
+        sequences: SequenceRange,
+    ) -> Result<Vec<AnchorSummary>, StoreError> {
+        let find = move |search: &mut Search<'_>| {
+            let has_anchor =
+                |node: &Node| node.get_times().latest_beacon > Timestamp::MIN && node.matches_branch(Some(branch));
+            let first = search.find(sequences, Order::Ascending, has_anchor)?;
+            let last = search.find(sequences, Order::Descending, has_anchor)?;
+            Ok(first.iter().chain(&last).flat_map(|node| &node.get_summary().anchors).copied().collect())
+        };
+        self.reader.search(stream, find).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_platform::MemoryFileSystem;
+
+    use super::*;
+    use crate::testing::{TestChain, create_memory_platform};
+    use crate::{Priority, StoreConfig};
+
+    #[tokio::test(start_paused = true)]
+    async fn outer_anchors_are_of_the_requested_branch() {
+        let config = StoreConfig { reserved_disk_bytes: 0, ..StoreConfig::new("/store") };
+        let store = Store::open(create_memory_platform(&MemoryFileSystem::default(), 1), config).await.unwrap();
+        let chain = TestChain::generate(1, 300);
+        let mut fork = chain.fork_at(30);
+        fork.interval *= 100;
+        fork.extend_to(400);
+        let records = [chain.build_record(0, 299), fork.build_record(30, 399)];
+        for record in &records {
+            store.insert(vec![record.clone()], Priority::Bulk).await.unwrap();
+        }
+        for (branch, record) in (0..).zip(&records) {
+            let anchors = store.list_outer_anchors(&chain.stream, branch, SequenceRange::new(0, 299)).await.unwrap();
+            assert!(!anchors.is_empty() && anchors.iter().all(|anchor| record.get_summary().anchors.contains(anchor)));
+        }
     }
 }
