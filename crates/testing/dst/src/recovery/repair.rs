@@ -98,7 +98,8 @@ impl Driver<'_> {
     /// Fails while imported expiries are deferred. Retires each robot that the status names as the cause, if its key is
     /// revoked or its spool is wiped. No upload ends a hold's wait for such a robot (`docs/storage.md`).
     async fn end_hold_waits(&mut self) -> Result<(), String> {
-        if check_nodes(&self.simulation.world)?[0].control.get_state().imports.deferred_expiries.is_empty() {
+        if !check_nodes(&self.simulation.world)?[0].control.get_state().imports.deferred_expiries.has_pending_changes()
+        {
             return Ok(());
         }
         let status: ClusterStatus = self.send_request(Request::get(CLUSTER_STATUS_PATH)).await.ok_or("no status")?;
