@@ -23,5 +23,8 @@ With named pipes in place of all objects, a hot query takes 14 s, as before, and
 `repeated_reads_of_a_hung_object_share_one_timeout_and_affect_no_other`, `retry_succeeds_if_the_store_lost_only_the_earlier_requests`,
 `unanswered_read_of_the_marker_does_not_prolong_an_outage`.
 
-**Still open.** Each further hung object costs its own timeout. A shared limit would fail the reads of intact objects.
+**Several objects.** With six hung objects whose indexes were cached, a query took 111 s, because it read a robot's extents in turn. It now
+reads 16 at once, and takes 37 s. Each figure is of one run, and no test measures the time.
+
+**Still open.** Each attempt and each round of a query waits again, and so does each further group of 16 extents. A shared limit would fail the reads of intact objects.
 `known_issue_reads_of_several_hung_objects_wait_in_turn` shows it.

@@ -37,6 +37,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The portions of one robot whose first pages are read at once.
 const MAX_CONCURRENT_RANGES: usize = 4;
+/// The same for the extents of one portion after a failure. Each hung object takes its own timeout.
+const MAX_CONCURRENT_EXTENTS: usize = 16;
 
 /// What was read of one robot.
 pub(crate) struct Fetched {
@@ -133,13 +135,14 @@ impl Fetcher {
             (stream, replica_range, replica_nodes, Some(page))
         });
         let mut first_pages = futures::stream::iter(Vec::from_iter(first_pages)).buffered(MAX_CONCURRENT_RANGES);
-        while let Some((stream, replica_range, mut replica_nodes, mut first_page)) = first_pages.next().await {
-            let (mut parts, mut is_split) = (vec![replica_range.sequences.clone()], false);
-            while let Some(sequences) = parts.pop() {
+        while let Some((stream, replica_range, mut replica_nodes, first_page)) = first_pages.next().await {
+            // Each part has its first page, if that has been requested.
+            let (mut parts, mut is_split) = (vec![(replica_range.sequences.clone(), first_page)], false);
+            while let Some((sequences, first_page)) = parts.pop() {
                 if sequences.is_empty() {
                     continue;
                 }
-                let (page, sender) = match first_page.take() {
+                let (page, sender) = match first_page {
                     Some(page) => page,
                     None => self.find_or_read_page(plan, &mut replica_nodes, stream, &sequences).await,
                 };
@@ -153,7 +156,19 @@ impl Fetcher {
                             sequences.get_ranges().iter().map(|&range| describe_unreadable(stream.chain, range)),
                         );
                     } else {
-                        parts = self.split_by_extent(&mut replica_nodes, *stream, sequences).await;
+                        let mut extents = self.split_by_extent(&mut replica_nodes, *stream, sequences).await;
+                        extents.retain(|sequences| !sequences.is_empty());
+                        let reads = extents.into_iter().map(|sequences| {
+                            let mut nodes = replica_nodes.clone();
+                            async move {
+                                let page = self.find_or_read_page(plan, &mut nodes, stream, &sequences).await;
+                                (sequences, Some(page))
+                            }
+                        });
+                        parts = futures::stream::iter(Vec::from_iter(reads))
+                            .buffered(MAX_CONCURRENT_EXTENTS)
+                            .collect()
+                            .await;
                     }
                     continue;
                 };
@@ -183,7 +198,7 @@ impl Fetcher {
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
                 }
-                parts.push(page.remainder);
+                parts.push((page.remainder, None));
             }
         }
         let saved_starts = self.save_unconfirmed_records(plan, unconfirmed_records).await;
