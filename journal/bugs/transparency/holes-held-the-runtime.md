@@ -7,7 +7,10 @@
 **Cause.** The log reads the metadata of each run, and each read checked the clocks across every hole with two searches of a B-tree.
 Recent metadata is in memory, so the loop never yielded its thread.
 
-**Fix.** The check walks the holes and the clocks together, and the loop yields. The work is still quadratic in the number of holes.
+**Fix.** The check walks the holes and the clocks together, and the loop yields.
+
+The log now also reads the metadata of all runs in pages, and the searches for their seals share a snapshot of the stream. Each search still
+passes over the blocks that are in no index yet, and an export still compares each run with the others.
 
 **Cost.** None. In one run each, the test's processes took 79 s of user time before, under `perf`, and 17 s afterwards.
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_format::{ChainRange, Hash, RecordMetadata, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::search::{Interrupt, Node, Order, Search};
+use crate::search::{Interrupt, Node, Order, Search, Snapshot};
 use crate::sparse_read::select_from_memory;
 use crate::{Store, StoreError};
 
@@ -183,9 +183,12 @@ impl Store {
             let (streams, search_stream) = (streams.clone(), search_stream.clone());
             let tables = self.reader.tables.clone();
             self.reader.disk.run_read(move |disk| {
+                // A snapshot copies each range of its stream, and a stream with many holes has a request for each.
+                let mut snapshot = None::<Snapshot>;
                 let search_once = |index: usize| {
-                    let snapshot = tables.streams.take_snapshot(&streams[index]);
-                    search_stream(&Search::new(disk, &snapshot, true), index).ok().map(|result| (result, Vec::new()))
+                    snapshot.take_if(|snapshot| snapshot.stream != streams[index]);
+                    let snapshot = snapshot.get_or_insert_with(|| tables.streams.take_snapshot(&streams[index]));
+                    search_stream(&Search::new(disk, snapshot, true), index).ok().map(|result| (result, Vec::new()))
                 };
                 (start..streams.len().min(start + job_length)).map(search_once).collect::<Vec<_>>()
             })
