@@ -166,11 +166,36 @@ impl ShardRanges {
         })
     }
 
-    fn prove_leaves(&self, tree: &ShardTree) -> Result<Vec<LeafProof>, LogError> {
+    /// Returns the numbers of the first and the last of `trees` that have each requested leaf of a forked chain.
+    fn locate_fork_leaves<'a>(
+        &self,
+        trees: impl Iterator<Item = (u64, &'a ShardTree)>,
+    ) -> BTreeMap<RangeLeaf, [u64; 2]> {
+        let mut numbers = BTreeMap::new();
+        for (number, tree) in trees {
+            for (_, row, _) in self.join_streams(tree).filter(|(_, row, _)| row.logged.0.len() > 1) {
+                row.iter_leaves().for_each(|leaf| numbers.entry(leaf).or_insert([number; 2])[1] = number);
+            }
+        }
+        numbers
+    }
+
+    /// Proves the requested leaves of tree `number`, except those that `fork_leaves` has in an earlier and a later tree.
+    ///
+    /// Each new branch makes a tree repeat the leaves of all others. The first proof has the earliest attestations, and
+    /// the last one serves if the first tree's round is lost or no witness has read that tree.
+    fn prove_leaves(
+        &self,
+        (number, tree): (u64, &ShardTree),
+        fork_leaves: &BTreeMap<RangeLeaf, [u64; 2]>,
+    ) -> Result<Vec<LeafProof>, LogError> {
+        let is_needed = |(.., leaf): &(u64, RobotId, RangeLeaf)| {
+            fork_leaves.get(leaf).is_none_or(|numbers| numbers.contains(&number))
+        };
         let prove = |(leaf_index, _, leaf)| {
             Ok(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? })
         };
-        self.iter_leaves(tree).map(prove).collect()
+        self.iter_leaves(tree).filter(is_needed).map(prove).collect()
     }
 
     fn iter_seals<'a>(&'a self, tree: &'a ShardTree) -> impl Iterator<Item = (RobotId, Seal)> {
@@ -380,12 +405,13 @@ impl LogService {
             if let Some((_, newest)) = trees.last().filter(|_| !needs_seals) {
                 reply.logged = ranges.list_logged(newest);
             }
+            let fork_leaves = ranges.locate_fork_leaves(trees.iter().map(|(link, tree)| (link.number, &tree.body)));
             for (link, tree) in trees {
                 if needs_seals {
                     reply.seals.extend(ranges.iter_seals(&tree));
                     continue;
                 }
-                let leaves = ranges.prove_leaves(&tree)?;
+                let leaves = ranges.prove_leaves((link.number, &tree), &fork_leaves)?;
                 if !leaves.is_empty() {
                     reply.proofs.push(ShardProof {
                         shard_root: tree.get_root(),
@@ -559,5 +585,31 @@ impl<'a> Assembler<'a> {
             proofs.checkpoints.push(checkpoint);
         }
         Ok(proofs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_storage::testing::TestChain;
+
+    use super::*;
+    use crate::shard_tree::{BranchLevels, merge_segments};
+
+    #[test]
+    fn proves_each_branch_only_in_its_first_and_its_last_tree() {
+        let (mut chain, sequences) = (TestChain::generate(1, 10), SequenceRange::new(5, 9));
+        let ranges =
+            ShardRanges([((chain.stream.robot, chain.stream.chain), SequenceSet::from_iter([sequences]))].into());
+        let mut summaries = vec![chain.build_record(5, 9).get_summary().clone()];
+        let trees = [(); 4].map(|()| {
+            chain = chain.fork_at(5);
+            summaries.push(chain.build_record(5, 9).get_summary().clone());
+            let logged = BranchLevels::from_ranges(summaries.iter().map(|_| sequences));
+            let row = StreamLeaves { stream: chain.stream, leaves: merge_segments(&summaries, &logged), logged };
+            ShardTree::new(ShardId(1), 0, 0, vec![row])
+        });
+        let fork_leaves = ranges.locate_fork_leaves((1..).zip(&trees));
+        let proof_counts = (1..).zip(&trees).map(|tree| ranges.prove_leaves(tree, &fork_leaves).unwrap().len());
+        assert_eq!(Vec::from_iter(proof_counts), [2, 1, 1, 5]);
     }
 }
