@@ -22,6 +22,7 @@ With the restarts spread over 160 s, and so over more trees, the export still to
 Logging each branch only once was rejected. The search for proofs, and the request for a lost proof, go by sequence and not by branch.
 
 **Cost.** None without a fork. An export still compares each leaf with each branch, and each new branch still adds the leaves of all branches to the log.
+`known_issue_new_branch_adds_only_its_own_leaves` shows the latter.
 
 **Test.** `seals_of_many_branches_cost_one_read_of_each_branch`, `proves_each_branch_only_in_its_first_and_its_last_tree`.
 `each_record_finds_its_own_branch_among_many` covers the comparisons, and no test measures their speed.

@@ -10,7 +10,8 @@ Recent metadata is in memory, so the loop never yielded its thread.
 **Fix.** The check walks the holes and the clocks together, and the loop yields.
 
 The log now also reads the metadata of all runs in pages, and the searches for their seals share a snapshot of the stream. Each search still
-passes over the blocks that are in no index yet, and an export still compares each run with the others.
+passes over the blocks that are in no index yet, and an export still compares each run with the others. In one further run each, the test took 45 s of CPU
+before this change, and 12 s afterwards.
 
 **Cost.** None. In one run each, the test's processes took 79 s of user time before, under `perf`, and 17 s afterwards.
 

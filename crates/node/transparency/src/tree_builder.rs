@@ -497,6 +497,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the tree repeats the leaves of logged branches")]
+    async fn known_issue_new_branch_adds_only_its_own_leaves() {
+        let (disk, mut chain) = (MemoryFileSystem::default(), TestChain::generate(1, 10));
+        let config = StoreConfig { reserved_disk_bytes: 0, ..StoreConfig::new("/store") };
+        let store = Store::open(create_memory_platform(&disk, 1), config).await.unwrap();
+        let mut logged = BranchLevels::default();
+        for _ in 0..5 {
+            logged = store.list_streams(chain.stream.robot).first().map(get_held_levels).unwrap_or_default();
+            chain = chain.fork_at(5);
+            store.insert(vec![chain.build_record(5, 9)], Priority::Bulk).await.unwrap();
+        }
+        let rows = [(chain.stream, StreamLeaves { stream: chain.stream, logged, leaves: Vec::new() })].into();
+        let status = store.list_streams(chain.stream.robot).remove(0);
+        let (status, held, unlogged) = find_unlogged_ranges(status, &rows, &BTreeMap::new()).unwrap();
+        let leaves = read_available_leaves(&store, status, held, unlogged).await.unwrap().leaves;
+        assert!(!leaves.is_empty());
+        assert!(leaves.len() == 1, "the tree repeats the leaves of logged branches");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn block_that_is_discarded_after_listing_stays_unlogged() {
         let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 30));
         let config = StoreConfig { reserved_disk_bytes: 0, metadata_cache_bytes: 0, ..StoreConfig::new("/store") };
