@@ -378,3 +378,8 @@ All investigations above 10 s began in the first 33 s, and the slowest waited 5 
 | One slow node costs 1.25 times a dead one | Met for slow syncs and packet loss, in single runs | [Slow nodes](../decisions/slow-nodes.md#what-remains) has the stopped and the capped node |
 | Investigations beside a slow node; more readers than capacity | Missed; not shown | [One slow node](../decisions/one-slow-node.md) and [admission](../decisions/query-admission.md) |
 | Goodput in an overload | Missed | [Credit](../decisions/credit.md#what-the-robots-close-in-a-collapse) |
+
+## The cost of the fixes of release 0.4.2
+
+**Question.** Release 0.4.2 checks [a site's observers](../decisions/observer-coverage.md) in each query by robot, and its robots [compare their live links](../bugs/robot/growing-queue-caused-no-hedge.md).
+An earlier check of observers was cheap on one machine and made a storm's exports several times slower. Do these changes slow the storm at full size?
