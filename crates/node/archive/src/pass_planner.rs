@@ -113,10 +113,14 @@ impl PassPlanner {
         }
         let mut copies = pass.copies.get(&stream).cloned().unwrap_or_default();
         copies.retain(|range, _| !held.payloads.overlaps(range.sequences) && !held.headers.overlaps(range.sequences));
+        // Without an archive, each replica has blocks and extents of its own, and all must keep the same headers.
+        let deletes_by_record =
+            !self.node.is_shared && stream.class == StreamClass::Sealed && !self.node.is_forked(stream);
         let mut stream_plan = StreamPlan {
             expiry: expiry.clone(),
             deletion_cutoff: cutoff,
             held,
+            deletes_by_record,
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::default(),
@@ -129,15 +133,19 @@ impl PassPlanner {
         let hot_ranges = self.node.store.list_hot_ranges(&stream, self.find_hot_cutoff(pass, &stream).await?).await?;
         stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
         let mut branches = BTreeMap::<u32, SequenceSet>::new();
-        let cold = extents.iter().filter(|(_, extent)| get_receipt(&extent.summary, extent.policy_tag) < cutoff);
+        let cold = extents
+            .iter()
+            .filter(|(_, extent)| deletes_by_record || get_receipt(&extent.summary, extent.policy_tag) < cutoff);
         let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
-        for (branch, sequences) in cold.into_iter().chain(self.node.store.list_hot_ranges(&stream, cutoff).await?) {
+        let hot_cutoff = if deletes_by_record { Timestamp::MAX } else { cutoff };
+        for (branch, sequences) in cold.into_iter().chain(self.node.store.list_hot_ranges(&stream, hot_cutoff).await?) {
             branches.entry(branch).or_default().insert(sequences);
         }
         for mut sequences in branches.into_values() {
             // A hold keeps its own brackets. Any other range that the set lacks ends a run.
             let unexpired = sequences.subtract(&deleted);
-            let unheld = unexpired.get_ranges().iter().filter(|range| !stream_plan.held.payloads.overlaps(**range));
+            let is_held = |range: SequenceRange| !deletes_by_record && stream_plan.held.payloads.overlaps(range);
+            let unheld = unexpired.get_ranges().iter().filter(|range| !is_held(**range));
             unheld.for_each(|range| sequences.remove(*range));
             for &range in sequences.get_ranges() {
                 stream_plan.expired.insert(range);
@@ -350,6 +358,9 @@ impl PassPlanner {
         if let Some(plan) = &plan {
             hot_ranges.extend(self.list_overtaking_ranges(stream, plan, &hot_ranges).await?);
         }
+        if let Some(plan) = plan.as_ref().filter(|plan| !plan.expired.is_empty() && plan.deletes_by_record) {
+            self.add_partly_expired_blocks(stream, plan, &mut hot_ranges).await?;
+        }
         if plan.as_ref().is_some_and(|plan| plan.can_date) {
             hot_ranges.extend(self.list_undated_ranges(stream, &hot_ranges).await?);
         }
@@ -391,6 +402,29 @@ impl PassPlanner {
             ranges.extend(blocks.get_ranges().iter().map(|&range| (branch, range)));
         }
         Ok(ranges)
+    }
+
+    /// Adds to `moved_ranges` the hot blocks of `stream` of which another replica has expired the first records.
+    async fn add_partly_expired_blocks(
+        &self,
+        stream: StreamKey,
+        plan: &StreamPlan,
+        moved_ranges: &mut Vec<(u32, SequenceRange)>,
+    ) -> Result<(), ArchiveError> {
+        let mut branches = BTreeMap::<u32, SequenceSet>::new();
+        moved_ranges.drain(..).for_each(|(branch, range)| branches.entry(branch).or_default().insert(range));
+        for (branch, sequences) in self.node.store.list_hot_ranges(&stream, Timestamp::MAX).await? {
+            let moved = branches.entry(branch).or_default();
+            for &range in plan.expired.intersect(&SequenceSet::from_iter([sequences])).subtract(moved).get_ranges() {
+                let blocks = self.node.store.find_blocks(&stream, range, |_| true).await?;
+                let blocks = blocks.iter().filter_map(|block| block.range.sequences.intersect(&sequences));
+                blocks.for_each(|block| moved.insert(block));
+            }
+        }
+        for (branch, sequences) in branches {
+            moved_ranges.extend(sequences.get_ranges().iter().map(|&range| (branch, range)));
+        }
+        Ok(())
     }
 
     /// Returns the hot blocks of `stream` outside `moved_ranges` that have no receipt. Only an extent has a date, so they

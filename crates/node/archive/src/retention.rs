@@ -117,7 +117,9 @@ pub(crate) struct StreamPlan {
     /// Every type of some sequences has expired in the records that were received before this time.
     pub deletion_cutoff: Timestamp,
     pub held: HeldEntries,
-    /// The extents and hot blocks for which every rule has expired.
+    /// Whether headers are deleted although their block or extent has later records that have not expired.
+    pub deletes_by_record: bool,
+    /// The extents and hot blocks for which every rule has expired, or with `deletes_by_record` the records.
     pub expired: SequenceSet,
     /// The last entry of each run of those; see [`crate::boundary`].
     pub boundaries: SequenceSet,
@@ -207,9 +209,11 @@ impl StreamPlan {
     pub fn compute_tag(&self, summary: &Summary, received_at: Timestamp) -> u64 {
         let (policy, kept_headers) =
             (encode_payload_policy(&self.expiry, summary, received_at), self.list_kept_headers(summary));
+        let has_deletion = received_at < self.deletion_cutoff
+            || (self.deletes_by_record && self.expired.overlaps(summary.range.sequences));
         if policy.is_empty() {
             0
-        } else if received_at < self.deletion_cutoff && !kept_headers.is_empty() {
+        } else if has_deletion && !kept_headers.is_empty() {
             let bytes = postcard::to_extend(&kept_headers, policy).expect("serialization to a Vec cannot fail");
             KEPT_HEADERS_TAG | u64::from(compute_checksum(&bytes))
         } else {
@@ -374,6 +378,7 @@ mod tests {
             expiry: Default::default(),
             deletion_cutoff: Timestamp::MIN,
             held: Default::default(),
+            deletes_by_record: false,
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::from_iter([SequenceRange::new(0, 255)]),

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
-use cbb_archive::{Archive, LogLeaf, RetentionPlan};
+use cbb_archive::{Archive, ArchiveOptions, Backend, LogLeaf, RetentionPlan};
 use cbb_expiry::ExpirySet;
 use cbb_format::{DecodedSegment, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey, Summary};
-use cbb_storage::testing::{DIGEST_SECRET, TestChain, read_stream};
-use cbb_storage::{ExpiredHead, Priority, Store};
+use cbb_platform::MemoryFileSystem;
+use cbb_storage::testing::{DIGEST_SECRET, TestChain, create_memory_platform, read_stream};
+use cbb_storage::{ExpiredHead, Priority, Store, StoreConfig};
+use object_store::memory::InMemory;
 use parking_lot::Mutex;
 
 use crate::passes::archive_records;
 use crate::retention::{DAY_NS, create_plan, list_runs, open_memory_node_in, set_receipt};
-use crate::single_node::SingleShard;
+use crate::single_node::{SingleShard, open_node_in};
 
 struct TestNode {
     store: Store,
@@ -374,4 +376,40 @@ async fn pass_counts_and_removes_the_live_payloads_that_overtook_a_backlog() {
     let preview = node.archive.apply_retention(plan.clone(), true, |_| ()).await.unwrap();
     assert_eq!([preview, node.apply_plan(plan).await].map(|report| report.expiry.redacted_events), [40; 2]);
     assert_eq!(node.find_payloads(&chain.stream).await, [Some((1, 59)); 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_without_an_archive_keep_the_same_headers() {
+    let (chain, set) = (TestChain::generate(0, 400), Arc::<Mutex<ExpirySet>>::default());
+    let mut records = chain.build_records(10);
+    for (index, record) in records.iter_mut().enumerate() {
+        *record = set_receipt(record.clone(), chain.time + index as i64 * DAY_NS / 100);
+    }
+    let mut nodes = Vec::new();
+    for (records_per_block, is_compacted) in [(5, false), (7, false), (40, true)] {
+        let (cluster, backend) = (
+            SingleShard { expiry_set: set.clone(), ..Default::default() },
+            Backend::new_private_store(Arc::new(InMemory::new())),
+        );
+        let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
+        let (store, archive) =
+            open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
+        for block in records.chunks(records_per_block) {
+            store.insert(block.to_vec(), Priority::Bulk).await.unwrap();
+            store.flush().await.unwrap();
+        }
+        if is_compacted {
+            archive_records(&store, &archive, Vec::new()).await;
+        }
+        nodes.push(TestNode { store, archive, set: set.clone() });
+    }
+    for record_count in [10, 25, 40] {
+        let plan = create_plan(chain.time + record_count * DAY_NS / 100);
+        for node in &nodes {
+            node.apply_plan(plan.clone()).await;
+            let runs = list_runs(&node.store, &chain, |record| !record.is_tombstone()).await;
+            assert_eq!(runs, [(record_count as u64 * 10 - 1, 399)]);
+            assert_eq!(node.apply_plan(plan.clone()).await, Default::default());
+        }
+    }
 }
