@@ -35,6 +35,20 @@ and an erasure destroyed 151 frames of a robot that was 500 m from its area.
 | Never erase an `unlocated` robot | A stale pose before a hole makes a robot `inside`, not `unlocated`. And a camera without any location would leak, although the dry run lists it |
 | While any hole can be filled, erase only what an entry proves, and withhold the rest | Chosen |
 
+## Locations that are destroyed later
+
+A second evaluation took a robot whose last pose had expired for `unlocated`, and destroyed 10 of its 10 payloads. A restart of its agent was enough to start that evaluation.
+
+| Option | Verdict, on paper |
+|---|---|
+| Keep the headers that the evaluation needs, as a hold does | An erasure never ends, so they would never expire. And it does nothing against a loss |
+| Select no `unlocated` robot with destroyed entries in a later evaluation | With retention, every robot has such entries. The held events of a robot without locations would never be erased |
+| Take a robot's erased ranges as proof that it was selected | A hold can have kept all of its events, and an observer has such ranges although it was elsewhere |
+| A new field in `ErasureEvaluation` | It changes the control state's format, and an import does not bring evaluations |
+| Mark each selected robot with erased ranges that contain no entry, and select another one only for a new reason | Chosen |
+
+A marker has the last possible sequence and no type. Ranges without a sequence would be simpler, but the set drops those, and released logs can have them.
+
 ## Retention by site
 
 An event follows the site in which it was recorded, as its access does. For a robot that has moved, a pass applies each site's rules to the records that cannot be of another
@@ -46,4 +60,4 @@ A site's grace periods hold its resolved rules. Removing a rule of the fleet can
 
 A payload in the archive aged from the last receipt of its extent, up to a day later than its own. The index has no first receipt, but no record is received before its `hlc`.
 A pass now reads the blocks of an extent whose first `hlc` and last receipt are on different sides of a cutoff, and the records of such a block. An object at a cutoff is thus rewritten twice.
-Headers still go with the whole extent.
+In a shared archive, headers still go with the whole extent.

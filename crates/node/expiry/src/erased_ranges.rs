@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cbb_format::{Entry, NameHash, SequenceSet, Summary, TimeInterval, Timestamp};
+use cbb_format::{Entry, NameHash, SequenceRange, SequenceSet, Summary, TimeInterval, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::TypeSelection;
@@ -22,6 +22,19 @@ pub struct ErasedRanges {
 }
 
 impl ErasedRanges {
+    /// Returns the ranges which record that the area of the erasure `erasure_id` selects a robot. They contain no entry.
+    pub fn create_selection_marker(erasure_id: u64) -> Self {
+        let times = TimeInterval { earliest: 0, latest: 0 };
+        // The set does not store ranges without a sequence.
+        let sequences = SequenceSet::from_iter([SequenceRange::new(SequenceRange::ALL.last, SequenceRange::ALL.last)]);
+        Self { erasure_id, types: Arc::default(), sequences, boot: 0, wall_times: times, true_times: times }
+    }
+
+    /// Whether this is a result of [`Self::create_selection_marker`].
+    pub fn is_selection_marker(&self) -> bool {
+        *self.types == TypeSelection::default()
+    }
+
     /// Whether the payload of `entry` is erased, unless it is retained.
     pub fn contains(&self, entry: &Entry<'_>) -> bool {
         self.sequences.contains(entry.header.sequence)

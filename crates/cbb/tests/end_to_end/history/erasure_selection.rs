@@ -6,6 +6,7 @@ use jiff::SignedDuration;
 
 use super::erasure::{create_few_events, erase, find_copies, list_served_types};
 use super::*;
+use crate::http::{get_loopback_address, read_administrator_token, send_request};
 use crate::ingest::raw_robot::{RawRobot, upload_ranges};
 use crate::robot_session::RunningAgent;
 
@@ -209,4 +210,67 @@ async fn area_that_exceeds_the_query_memory_spares_a_robot_that_was_elsewhere() 
 
     assert_eq!(erase(&cluster, &selection).await["robots"], json!({"cart": 50_000}));
     assert_eq!(list_served_types(&cluster, &format!("{window} --robot door --type camera")).await, ["camera"]);
+}
+
+/// `spare` never reports a location. The release of its hold starts the second evaluation.
+#[tokio::test]
+async fn later_evaluation_selects_the_same_robots_after_retention_has_deleted_a_pose() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["door", "spare"]).await;
+    let (start, mut door) = (Timestamp::now(), RunningAgent::start(&cluster, "door", ""));
+    let (tick, pose) =
+        (json!({"type": "tick"}), json!({"type": "pose", "pose": {"x": 100.0, "y": 0.0, "heading": 0.0}}));
+    // The pose must not share a leaf of the log with an entry whose header stays.
+    for event in [&tick, &pose] {
+        door.save_event(event.clone()).await;
+        wait_for_time(Timestamp::now() + SignedDuration::from_secs(6)).await;
+    }
+    door.finish().await;
+    record_with(&cluster, "spare", "", &[tick]).await;
+    wait_until_logged(&cluster, &close_window(&cluster, start, &["door", "spare"]).await).await;
+    advance_clocks(&cluster, 4).await;
+    let (start, [mut kept, mut erased]) = (get_shifted_time(4), ["camera", "camera"].map(create_few_events));
+    // A zone would end the pose.
+    kept.iter_mut().chain(&mut erased).for_each(|event| _ = event.as_object_mut().unwrap().remove("zone"));
+    record_with(&cluster, "door", "", &kept).await;
+    record_with(&cluster, "spare", "", &erased).await;
+    let window = format!("--site plant --from {start} --to {}", get_shifted_time(4));
+    let selection = format!("{window} --near 0,0,5 --type camera");
+    let is_covered = async || {
+        record_with(&cluster, "door", "", &[]).await;
+        record_with(&cluster, "spare", "", &[]).await;
+        Some(run_query(&cluster, &selection).await).filter(|answer| answer["incomplete"] == json!([]))
+    };
+    assert_eq!(wait_until("the window is covered", is_covered).await["elsewhere"], json!(["door"]));
+    cluster.run(&format!("hold create claim {window} --robot spare")).await.assert_success();
+    assert_eq!(erase(&cluster, &selection).await["held_events"], 5);
+    cluster.run("retention set --other-types --max-age 2d").await.assert_success();
+    cluster.run("retention apply").await.assert_success();
+    assert_eq!(run_query(&cluster, &selection).await["unlocated"], json!(["door", "spare"]));
+
+    cluster.run("hold release claim").await.assert_success();
+    wait_for_purge(&cluster, &erased).await;
+    assert_eq!(list_served_types(&cluster, &format!("{window} --robot door")).await, ["camera"; 5]);
+}
+
+async fn count_answered_queries(cluster: &TestCluster) -> f64 {
+    let (token, mut query_count) = (read_administrator_token(cluster), 0.0);
+    for address in (0..3).map(|index| get_loopback_address(cluster, index)) {
+        let (_, text) = send_request(address, cbb_api::Method::GET, "/metrics", &token, "").await;
+        let value = text.lines().find_map(|line| line.strip_prefix("cbb_queries_total{outcome=\"answered\"} "));
+        query_count += value.unwrap().parse::<f64>().unwrap();
+    }
+    query_count
+}
+
+#[tokio::test]
+async fn short_window_of_one_robot_that_exceeds_the_query_memory_takes_one_query() {
+    let cluster = start_with_robots(&format!("{NO_ARCHIVE}[query]\nmemory_mib = 1\n"), &["cart"]).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &vec![json!({"type": "camera", "payload": "frame"}); 10_000]).await;
+    close_window(&cluster, start, &["cart"]).await;
+    let end = Timestamp::now().min(start + SignedDuration::from_secs(10));
+    let window = format!("--site plant --from {} --to {end}", end - SignedDuration::from_secs(10));
+    let initial_count = count_answered_queries(&cluster).await;
+    erase(&cluster, &format!("{window} --dry-run")).await;
+    assert_eq!(count_answered_queries(&cluster).await - initial_count, 1.0);
 }

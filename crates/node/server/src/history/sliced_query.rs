@@ -92,11 +92,15 @@ impl<'a> SlicedQuery<'a> {
             let mut result = queries.run_query_in_memory(slice.clone()).await;
             if let Err(QueryError::TooLarge { .. }) = result {
                 let parts = self.split_slice(&slice);
-                if !parts.is_empty() {
+                // Each part of a short slice of one robot reads the same blocks and context again, so it spills instead.
+                let is_short = slice.from.abs_diff(slice.to) <= SHORT_SLICE_NS && self.list_robots(&slice).len() <= 1;
+                if parts.is_empty() || is_short {
+                    result = queries.run_query(slice.clone()).await;
+                }
+                if !parts.is_empty() && matches!(result, Err(QueryError::TooLarge { .. })) {
                     self.slices.extend(parts);
                     continue;
                 }
-                result = queries.run_query(slice.clone()).await;
             }
             let result = result.map_err(|error| error.to_string())?;
             if is_locating(&slice) {

@@ -14,6 +14,8 @@ use cbb_format::{EntryDelay, NameHash, RobotId, SequenceRange, SequenceSet, Time
 use cbb_platform::WorkClass;
 
 use super::certainty::Certainty;
+use super::excluded_robots::{create_selection_change, list_excluded_robots};
+use super::hold_releases::run_until_release;
 use super::saved_ranges::{SavedRanges, list_saved_ranges};
 use super::selected_events::{EvaluatedHold, SelectedEvents};
 use crate::Node;
@@ -41,7 +43,9 @@ pub(super) struct Decision {
 impl Decision {
     /// Whether the evaluation has erased further payloads.
     pub fn has_new_payloads(&self) -> bool {
-        self.changes.iter().any(|change| matches!(change, ExpiryChange::Erase { .. }))
+        self.changes
+            .iter()
+            .any(|change| matches!(change, ExpiryChange::Erase { ranges, .. } if !ranges.is_selection_marker()))
     }
 
     /// Iterates over the holds that keep selected events, and that can keep fewer once their wait has ended.
@@ -58,10 +62,11 @@ pub(super) fn get_recording_window(erasure: &Erasure) -> TimeInterval {
 }
 
 async fn evaluate_holds(node: &Node, state: &Arc<ControlState>) -> Vec<EvaluatedHold> {
-    let mut holds = Vec::new();
+    let (mut holds, states) = (Vec::new(), node.control.subscribe());
     for hold in Vec::from_iter(state.iter_holds().filter(|hold| hold.released_at.is_none())) {
         let mut plan = RetentionPlan { losses: list_chain_losses(state), ..RetentionPlan::default() };
-        let wait_cause = protect_hold(node, state, &hold.name, &hold.selection, &mut plan).await;
+        let evaluation = protect_hold(node, state, &hold.name, &hold.selection, &mut plan);
+        let Some(wait_cause) = run_until_release(&states, &hold.name, evaluation).await else { continue };
         let (name, site) = (hold.name.clone(), hold.selection.site);
         holds.push(EvaluatedHold { name, site, plan, wait_cause, event_count: 0, is_near: false });
     }
@@ -133,6 +138,7 @@ async fn query_erasure(
     erasure: &Erasure,
     selection: &Selection,
     robots: &[&Arc<Robot>],
+    is_unattended: bool,
 ) -> Result<QueryResults, String> {
     let windows = Vec::from_iter(robots.iter().map(|robot| (robot.id, get_recording_window(erasure))));
     let list_backlog_robots = |saved: &[SavedRanges]| {
@@ -146,12 +152,18 @@ async fn query_erasure(
         false => query_site_coverage(node, selection).await?,
     };
     let mut backlog_robots = list_backlog_robots(&saved);
+    // An operator's command erases what its dry run and its query list.
+    let list_excluded = || match is_unattended {
+        true => list_excluded_robots(&node.control.get_state(), erasure, robots, &saved),
+        false => BTreeSet::new(),
+    };
     loop {
+        let excluded_robots = list_excluded();
         let mut events = SelectedEvents {
             erasure_id: erasure.id,
             types: Arc::new(TypeSelection::from_names(&selection.types)),
             saved: BTreeMap::from_iter(saved.iter().flat_map(|ranges| ranges.chains.clone())),
-            certainty: Certainty::new(selection.window(), backlog_robots.clone()),
+            certainty: Certainty::new(selection.window(), backlog_robots.clone(), excluded_robots.clone()),
             ..SelectedEvents::default()
         };
         incomplete_robots.extend(select_events(node, state, selection, &mut events).await?);
@@ -160,7 +172,11 @@ async fn query_erasure(
         if !events.changes.is_empty() {
             backlog_robots.extend(list_backlog_robots(&list_saved_ranges(node, state, windows.clone()).await?));
         }
-        if backlog_robots.len() == known_count {
+        // A replica can destroy a location before this node knows the expiry or the loss.
+        if is_unattended && selection.has_area() {
+            node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
+        }
+        if backlog_robots.len() == known_count && list_excluded().is_subset(&excluded_robots) {
             return Ok(QueryResults { events, incomplete_robots, backlog_robots });
         }
     }
@@ -171,6 +187,7 @@ pub(super) async fn decide_erasure(
     node: &Node,
     erasure: &Erasure,
     robots: Option<&BTreeSet<RobotId>>,
+    is_unattended: bool,
 ) -> Result<Decision, String> {
     let started_at = node.replica.get_time_interval().ok_or("no two nodes agree on the time")?.earliest;
     node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
@@ -197,10 +214,14 @@ pub(super) async fn decide_erasure(
     let unrecorded_types =
         queries.list_unrecorded_types(selection.types.clone()).await.map_err(|error| error.to_string())?;
     let QueryResults { mut events, incomplete_robots, backlog_robots } =
-        query_erasure(node, &state, erasure, &selection, &evaluated_robots).await?;
+        query_erasure(node, &state, erasure, &selection, &evaluated_robots, is_unattended).await?;
     evaluation.holds.extend(events.holds.iter().filter(|hold| hold.event_count > 0).map(|hold| hold.name.clone()));
 
-    let mut changes = std::mem::take(&mut events.changes);
+    // A held result is not pending, so only the marker of its robot lets a later evaluation select it.
+    let selected_robots = events.certainty.iter_area_robots(events.held_count > 0);
+    let mut changes =
+        Vec::from_iter(selected_robots.filter_map(|name| create_selection_change(&state, erasure.id, name)));
+    changes.append(&mut events.changes);
     let clock_error_bound_ns = state.sites.get(erasure.selection.site).map_or(0, |site| site.clock_error_bound_ns);
     let evaluated_ids = BTreeSet::from_iter(evaluated_robots.iter().map(|robot| robot.id));
     // A robot that has left the site before the window is updated too, which removes what was pending.
@@ -286,7 +307,7 @@ pub(super) async fn decide_and_commit(
 ) -> Result<Decision, String> {
     let mut attempt_count = 1;
     loop {
-        let decision = decide_erasure(node, erasure, robots).await?;
+        let decision = decide_erasure(node, erasure, robots, is_unattended).await?;
         if is_unattended && decision.has_new_payloads() {
             check_unattended_erasure(node).await?;
         }

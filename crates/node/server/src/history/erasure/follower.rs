@@ -10,11 +10,11 @@ use tokio::time::{Instant, sleep};
 
 use super::declared_losses::{self, DeclaredLosses};
 use super::evaluation::{Decision, decide_and_commit, get_recording_window};
+use super::hold_releases::{POLL_INTERVAL, list_active_holds, sleep_until_release};
 use super::purge::purge_payloads;
 use super::saved_ranges::{self, SavedRanges, list_saved_ranges};
 use crate::Node;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Work is followed by a pause of this many times its duration, up to [`MAX_PAUSE`].
 const PAUSE_FACTOR: u32 = 2;
 /// Each purge writes new objects, so a long upload must not start too many.
@@ -71,14 +71,6 @@ fn list_watched_robots(
     Some([restarted.map(|robot| robot.id).collect(), watched.collect()])
 }
 
-/// Whether `saved` has an entry that the erasure `id` has not decided.
-fn has_pending_entry(state: &ControlState, id: u64, saved: &SavedRanges) -> bool {
-    saved.chains.iter().any(|(chain, sequences)| {
-        let mut pending = state.expiry_set.get_chain(chain).get_pending_erasures().iter();
-        pending.any(|pending| pending.erasure_id == id && !pending.sequences.intersect(sequences).is_empty())
-    })
-}
-
 /// Evaluates `erasure` for the robots that need it.
 async fn update_erasure(
     node: &Node,
@@ -110,7 +102,7 @@ async fn update_erasure(
     for (&robot, saved) in watched.iter().zip(list_saved_ranges(node, &state, windows.collect()).await?) {
         let previous = evaluated_ranges.get(&robot).unwrap_or(&no_ranges);
         // An undecided entry is saved and stays pending, so only a change starts another evaluation.
-        if (has_pending_entry(&state, id, &saved) && saved != *previous)
+        if (saved.has_pending_entry(&state, id) && saved != *previous)
             || saved.irregular_count != previous.irregular_count
             || (saved.has_backlog != previous.has_backlog && evaluation.pending_robots.contains(&robot))
         {
@@ -129,8 +121,7 @@ async fn update_erasure(
 
 /// Updates every erasure of `state`. Returns the last error.
 async fn update_erasures(node: &Node, state: &ControlState, leader_state: &mut LeaderState) -> Result<(), String> {
-    let holds = state.iter_holds().filter(|hold| hold.released_at.is_none()).map(|hold| hold.name.clone());
-    let (active_holds, mut result) = (BTreeSet::from_iter(holds), Ok(()));
+    let (active_holds, mut result) = (list_active_holds(state), Ok(()));
     let erasures = Vec::from_iter(state.erasures.iter().map(|(erasure, _)| erasure));
     let start = erasures.iter().map(|erasure| erasure.created_at).min().unwrap_or(i64::MAX);
     leader_state.declared_losses.find_new_losses(node, start).await;
@@ -158,7 +149,8 @@ async fn follow_erasures(node: Weak<Node>) {
         }
         job.record_result(&result);
         drop(node);
-        sleep((started_at.elapsed() * PAUSE_FACTOR).clamp(POLL_INTERVAL, MAX_PAUSE)).await;
+        sleep_until_release(&states, state, (started_at.elapsed() * PAUSE_FACTOR).clamp(POLL_INTERVAL, MAX_PAUSE))
+            .await;
     }
 }
 

@@ -7,7 +7,9 @@
 mod certainty;
 mod declared_losses;
 mod evaluation;
+mod excluded_robots;
 mod follower;
+mod hold_releases;
 mod purge;
 mod saved_ranges;
 mod selected_events;
@@ -75,7 +77,7 @@ async fn run_erasure(
     visible_sites: &BTreeSet<SiteId>,
 ) -> Result<ErasureReport, String> {
     let (decision, mut errors) = match is_dry_run {
-        true => (decide_erasure(node, erasure, None).await?, purge::check_nodes(node).await),
+        true => (decide_erasure(node, erasure, None, false).await?, purge::check_nodes(node).await),
         false => {
             (decide_and_commit(node, erasure, None, false).await?, purge::purge_payloads(node, vec![erasure.id]).await)
         }

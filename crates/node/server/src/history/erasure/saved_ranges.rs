@@ -27,6 +27,16 @@ pub(super) struct SavedRanges {
     pub has_backlog: bool,
 }
 
+impl SavedRanges {
+    /// Whether it has an entry that the erasure `id` has not decided.
+    pub fn has_pending_entry(&self, state: &ControlState, id: u64) -> bool {
+        self.chains.iter().any(|(chain, sequences)| {
+            let mut pending = state.expiry_set.get_chain(chain).get_pending_erasures().iter();
+            pending.any(|pending| pending.erasure_id == id && !pending.sequences.intersect(sequences).is_empty())
+        })
+    }
+}
+
 /// What one replica stores of one robot.
 #[derive(Default, Serialize, Deserialize)]
 struct ReplicaRanges {

@@ -131,7 +131,8 @@ impl SelectedEvents {
 
     fn add_chain(&mut self, state: &ControlState, loaded: &LoadedChain<'_>) {
         let &LoadedChain { answer, robot, id: chain, ref events, .. } = loaded;
-        let results = Vec::from_iter(events.iter().filter(|event| !event.is_context()));
+        let is_result = |event: &Event<'_>| self.certainty.is_result(event, &answer.get_summary().selected);
+        let results = Vec::from_iter(events.iter().filter(|event| is_result(event)));
         let Some((first, last)) = results.first().zip(results.last()) else { return };
         let (span, counted) =
             (SequenceRange::new(first.sequence(), last.sequence()), self.counted.entry(chain).or_default());
@@ -167,10 +168,10 @@ impl SelectedEvents {
             } += 1;
         }
         // Another slice can select the events between those that name a robot of this slice as a subject.
-        for run in events.split(Event::is_context).filter(|run| !run.is_empty()) {
+        for run in events.split(|event| !is_result(event)).filter(|run| !run.is_empty()) {
             counted.insert(SequenceRange::new(run[0].sequence(), run[run.len() - 1].sequence()));
         }
-        let is_unheld = |event: &Event<'_>| !event.is_context() && !held_sequences.contains(&event.sequence());
+        let is_unheld = |event: &Event<'_>| is_result(event) && !held_sequences.contains(&event.sequence());
         for (_, range) in loaded.iter_ranges(|event| is_unheld(event) && is_undecided(event)) {
             self.undecided.entry(chain).or_default().insert(range);
         }
