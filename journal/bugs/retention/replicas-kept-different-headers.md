@@ -10,4 +10,6 @@
 
 **Cost.** A pass compacts up to one more block of each run. The last entry before a held range keeps its header.
 
+**Open.** Each replica still applies its own receipts, and finds what a hold needs in its own blocks. In one of two runs with holds and faults, the nodes differed by 14 of 6,617 events.
+
 **Test.** `replicas_without_an_archive_keep_the_same_headers`.

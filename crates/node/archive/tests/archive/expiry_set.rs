@@ -378,6 +378,18 @@ async fn pass_counts_and_removes_the_live_payloads_that_overtook_a_backlog() {
     assert_eq!(node.find_payloads(&chain.stream).await, [Some((1, 59)); 2]);
 }
 
+/// Opens an empty node without an archive.
+async fn open_replica(set: &Arc<Mutex<ExpirySet>>) -> TestNode {
+    let cluster = SingleShard { expiry_set: set.clone(), ..Default::default() };
+    let (platform, backend) = (
+        create_memory_platform(&MemoryFileSystem::default(), 1),
+        Backend::new_private_store(Arc::new(InMemory::new())),
+    );
+    let (store, archive) =
+        open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
+    TestNode { store, archive, set: set.clone() }
+}
+
 #[tokio::test(start_paused = true)]
 async fn replicas_without_an_archive_keep_the_same_headers() {
     let (chain, set) = (TestChain::generate(0, 400), Arc::<Mutex<ExpirySet>>::default());
@@ -387,13 +399,7 @@ async fn replicas_without_an_archive_keep_the_same_headers() {
     }
     let mut nodes = Vec::new();
     for (records_per_block, is_compacted) in [(5, false), (7, false), (40, true)] {
-        let (cluster, backend) = (
-            SingleShard { expiry_set: set.clone(), ..Default::default() },
-            Backend::new_private_store(Arc::new(InMemory::new())),
-        );
-        let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
-        let (store, archive) =
-            open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
+        let TestNode { store, archive, set } = open_replica(&set).await;
         for block in records.chunks(records_per_block) {
             store.insert(block.to_vec(), Priority::Bulk).await.unwrap();
             store.flush().await.unwrap();
@@ -401,7 +407,7 @@ async fn replicas_without_an_archive_keep_the_same_headers() {
         if is_compacted {
             archive_records(&store, &archive, Vec::new()).await;
         }
-        nodes.push(TestNode { store, archive, set: set.clone() });
+        nodes.push(TestNode { store, archive, set });
     }
     for record_count in [10, 25, 40] {
         let plan = create_plan(chain.time + record_count * DAY_NS / 100);
@@ -412,4 +418,19 @@ async fn replicas_without_an_archive_keep_the_same_headers() {
             assert_eq!(node.apply_plan(plan.clone()).await, Default::default());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replicas keep different headers")]
+async fn known_issue_replica_with_later_receipts_keeps_the_same_headers() {
+    let (chain, set) = (TestChain::generate(0, 100), Arc::default());
+    let (first, second) = (open_replica(&set).await, open_replica(&set).await);
+    first.store.insert(chain.build_records(20), Priority::Live).await.unwrap();
+    second.upload_late(&chain, 0, 99).await;
+    let mut runs = Vec::new();
+    for node in [first, second] {
+        node.apply_plan(create_plan(chain.time + DAY_NS)).await;
+        runs.push(list_runs(&node.store, &chain, |record| !record.is_tombstone()).await);
+    }
+    assert_eq!(runs[0], runs[1], "the replicas keep different headers");
 }
