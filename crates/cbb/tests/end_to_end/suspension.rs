@@ -76,14 +76,14 @@ async fn suspended_robots_are_neither_covered_nor_incomplete_until_they_resume_o
 #[tokio::test]
 async fn robot_that_shuts_down_after_its_suspension_is_suspended_from_then_on() {
     let cluster = TestCluster::start().await;
-    suspend_running_robot(&cluster).await;
+    suspend_running_robot(&cluster, async || ()).await;
     check_lists(&cluster, &select_next_second(), &["cart"], &[]).await;
 }
 
 #[tokio::test]
 async fn robot_stays_suspended_when_retention_deletes_its_last_run() {
     let cluster = TestCluster::start().await;
-    suspend_running_robot(&cluster).await;
+    suspend_running_robot(&cluster, async || ()).await;
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 3).await;
     cluster.run("retention apply").await.assert_success();
@@ -93,8 +93,24 @@ async fn robot_stays_suspended_when_retention_deletes_its_last_run() {
     check_lists(&cluster, &select_next_second(), &["cart"], &[]).await;
 }
 
-/// Starts `cart`, suspends it, and then shuts it down.
-async fn suspend_running_robot(cluster: &TestCluster) {
+#[tokio::test]
+#[should_panic(expected = "the robot is not suspended")]
+async fn known_issue_robot_is_suspended_in_a_run_whose_start_retention_has_deleted() {
+    let cluster = TestCluster::start().await;
+    let delete_start = async || {
+        cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+        crate::investigation::wait_for_event_age(&cluster, "--robot cart", 3).await;
+        cluster.run("retention apply").await.assert_success();
+    };
+    suspend_running_robot(&cluster, delete_start).await;
+    crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 3).await;
+    cluster.run("retention apply").await.assert_success();
+    let answer = cluster.run(&format!("query {} --format json", select_next_second())).await.parse_json();
+    assert_eq!(answer["suspended"], json!(["cart"]), "the robot is not suspended");
+}
+
+/// Starts `cart`, calls `before_suspension`, suspends the robot, and then shuts it down.
+async fn suspend_running_robot(cluster: &TestCluster, before_suspension: impl AsyncFnOnce()) {
     cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
     let mut command = cluster.build_command(["agent", "--robot-dir", "cart", "--stdio"]);
     let mut agent = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -114,6 +130,7 @@ async fn suspend_running_robot(cluster: &TestCluster) {
         }
     };
     record_saved_events().await;
+    before_suspension().await;
     cluster.run("robot suspend cart").await.assert_success();
     let while_running = cluster.run(&format!("query {} --format json", select_next_second())).await.parse_json();
     assert_eq!(while_running["suspended"], json!([]));

@@ -154,6 +154,30 @@ async fn applies_to_the_later_upload_of_a_replaced_directory() {
     wait_until("the backlog is purged", async || find_copies(&cluster, &backlog).is_empty().then_some(())).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "an erased frame is served")]
+async fn known_issue_erasure_applies_to_a_salvage_of_entries_that_retention_had_deleted() {
+    let (cluster, start) = (start_with_robots(NO_ARCHIVE, &["cart"]).await, Timestamp::now());
+    let frames = create_few_events("camera");
+    record_with(&cluster, "cart", "--offline", &[&frames[..], &[json!({"type": "brake", "payload": 1})]].concat())
+        .await;
+    crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("spare"));
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    cluster.run("retention set --other-types --max-age 1s").await.assert_success();
+    wait_until("the entries are deleted", async || {
+        cluster.run("retention apply").await.assert_success();
+        list_events(&run_query(&cluster, &selection).await).is_empty().then_some(())
+    })
+    .await;
+    cluster.run("retention set --other-types --max-age 1y").await.assert_success();
+
+    assert_eq!(erase(&cluster, &format!("{selection} --type camera")).await["pending_robots"], json!([]));
+    cluster.run("robot salvage spare --include-expired").await.assert_success();
+    assert_eq!(list_served_types(&cluster, &selection).await, ["brake"], "an erased frame is served");
+    wait_until("the frames are purged", async || find_copies(&cluster, &frames).is_empty().then_some(())).await;
+}
+
 /// The primary has archived the frames alone, and each other replica has them in one block with a later record.
 #[tokio::test]
 async fn removes_the_payloads_from_a_hot_block_that_the_archive_covers_in_part() {
