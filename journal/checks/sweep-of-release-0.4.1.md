@@ -9,7 +9,7 @@ extended one 11.2, so the whole range needs about 13.5 core-hours. Seeds shift w
 | | Ordinary seeds 0 to 1,262 | 948 | 0 |
 | | Extended seeds 0 to 474 | 475 | 6: 26, 30, 54, 163, 225, 322 |
 | d6a622d1 with the changes of 19c44070 and 42a90da6, as a test build | Recovery seeds 3 to 1,027 | 257 | 1: 899 |
-| | Extended seeds 0 to 62 | 63 | 1: 11 |
+| | Extended seeds 0 to 63 | 64 | 1: 11 |
 
 Two directed generators were used too, and are not committed. "Routes" runs fork about half of the robots, and then compare all routes on 28 questions. Two of 123 failed on 06095740, and four of 143 with the first
 fix of the anchors. "Forks" are recovery runs with a witness and more old images and retention. One of 156 failed on 06095740, with the symptom of K118.
