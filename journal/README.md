@@ -189,6 +189,7 @@ The [docs](../docs/README.md) describe the current product, and the [known issue
 - [The simulation sweep of release 0.4.0](checks/sweep-of-release-0.4.md)
 - [The failures of that sweep, and a review of three excuses](checks/sweep-after-release-0.4.md)
 - [The simulation sweep of release 0.4.1](checks/sweep-of-release-0.4.1.md)
+- [The reproduction scripts on release 0.4.1](checks/reproduction-scripts-of-release-0.4.1.md)
 - [Finds that were not traced](checks/untraced-finds.md)
 - [Checks that were weakened after failing runs](checks/weakened-checks.md)
 - [The reproduction scripts and the changed tests of 0.4.0](checks/reproduction-scripts.md)
