@@ -383,3 +383,22 @@ All investigations above 10 s began in the first 33 s, and the slowest waited 5 
 
 **Question.** Release 0.4.2 checks [a site's observers](../decisions/observer-coverage.md) in each query by robot, and its robots [compare their live links](../bugs/robot/growing-queue-caused-no-hedge.md).
 An earlier check of observers was cheap on one machine and made a storm's exports several times slower. Do these changes slow the storm at full size?
+
+**They cost the slower exports about 0.4 s, and no change of the drain is shown.** The builds 6cf81b67 and 06095740, whose product is that of 0.4.1, ran alternately on one set of 48 servers and 20 robot machines, starting with the newer one.
+All six audits were clean, and no run qualifies. The hosts took 0.06 of a server's cores, so they were quieter than before. The median server received about 270 MB/s in its best three seconds, which makes the limit 12 s.
+Later commits of this release change retention, erasures, forks and the sharing of snapshots among searches, and were not in the build.
+
+| Three runs each | 0.4.1 | 0.4.2 |
+|---|---|---|
+| Drain, in s | 17.9; 20.4; 19.3 | 19.9; 18.5; 18.5 |
+| Server core-seconds | 737; 790; 777 | 819; 767; 763 |
+| Thousand events per core-second | 442; 415; 421 | 400; 426; 428 |
+| Servers have replicated their part, in s: half; 90%; last, at the median of the runs | 12.6; 17.0; 19.1 | 13.0; 17.5; 18.5 |
+| Live p99, in ms | 203; 201; 203 | 213; 209; 205 |
+| Export median, in s | 0.70; 0.56; 0.58 | 0.63; 0.61; 0.57 |
+| Export at 90%, in the first 20 s | 1.4; 1.3; 1.5 | 1.8; 1.9; 1.7 |
+| The worst of about 75 exports | 4.6; 4.2; 3.2 | 4.5; 5.5; 3.2 |
+| The fullest server over the mean | 1.27; 1.16; 1.24 | 1.19; 1.30; 1.44 |
+| A server's four cores until 90% had finished: node; kernel and tunnel; disk; host; idle | 0.88; 1.13; 0.05; 0.06; 1.86 | 0.89; 1.12; 0.05; 0.06; 1.86 |
+
+The last servers of each run had lost at most 0.3 cores to their hosts, and why they were last was not traced. Neither was the share of each change in the exports' delay, nor the fullest server of the third run.
