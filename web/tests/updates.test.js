@@ -39,12 +39,15 @@ describe("an open page", () => {
     ];
     workspace.recordEvents("tug", []);
     for (const page of pages) {
-      await waitForText(page, "Complete: 1 robot covered");
+      await waitForText(page, "1 robot covered");
+      // `gate` can still upload an event whose subject is `tug`.
+      await waitForText(page, "Coverage has caveats");
       await waitForText(page, "which has not arrived");
     }
     workspace.recordEvents("gate", []);
     for (const page of pages) await clickButton(page.getByRole("list", { name: "Reacted to" }), /open gate/);
     await waitForText(getRegion(pages[0], "Events"), "outside the selection");
+    for (const page of pages) await waitForText(page, "Complete: 1 robot covered");
   });
 
   it("moves its timeline to a late key event", async (test) => {
