@@ -12,3 +12,19 @@ nine had started before the Python package was installed, and the set-up of one 
 | A loss that is declared after its span was covered; a stopped ROS 2 node and a `KEEP_ALL` publisher | Limits of any design |
 | Two publishers of a latched topic | The script's stub of the `cbb` package lacks the present names |
 | Two that need release 0.1.0 or the C library of 0.3.0 | Those builds were missing, so these two are unchecked |
+
+## What a later test found in the fixes of release 0.4.2
+
+Two independent tests on real processes, by models, ran on f155db8c. No fix of these finds was attempted, and none has an expected-failure test yet.
+
+| Issue | Cause, from reading the code | On 0.4.1 |
+|---|---|---|
+| K133 | `decide_erasure` marks an undecided robot as selected while a hold keeps its results, and the marker stays | Fails too |
+| K134 | `list_excluded_robots` checks only pending entries, and ignores `pending_robots` | Passes |
+| K135 | `was_selected` finds neither markers nor erased ranges of an earlier release | Passes |
+| K136 | `Planner::has_room` stops counting a completed copy while its target's `free_bytes` is stale | Fails too; 0.4.0 passes |
+| K137 | Every change of a robot has a precondition, and a node sends those one at a time, with two commits each, within one deadline | Passes |
+| K138 | `ContactTable::update_contacts` drops a pending address only when the registered one changes, and `move_without_majority` retries without a deadline | Passes |
+| K139 | Probably `start_erasure` draws new ids until one is committed | Fails too |
+
+The fixes behind the four regressions were kept, because the bugs that they replace destroyed payloads, put a shard in one failure domain, or left moved nodes without a majority.
